@@ -164,8 +164,8 @@ func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
 }
 
 func forEachTable(t *testing.T, conn *pgx.Conn, statement string) {
-	all := "LOCK biller, pages, page_streams IN EXCLUSIVE MODE;" // so that it is all of one moment
-	for table := range strings.FieldsSeq("biller resumes windows tenants sheets adjustment_sheets unresolved names checkpoints pages page_streams closed_tenants parts part_names run_hosts row_counts") {
+	all := "LOCK biller, bill_pages, pages, page_streams IN EXCLUSIVE MODE;" // so that it is all of one moment
+	for table := range strings.FieldsSeq("biller resumes windows tenants sheets adjustment_sheets line_batches bill_pages unresolved names checkpoints pages page_streams closed_tenants parts part_names run_hosts row_counts") {
 		all += strings.ReplaceAll(statement, "TABLE_NAME", table)
 	}
 	testkit.Must(conn.Exec(t.Context(), all))

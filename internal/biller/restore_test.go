@@ -43,11 +43,11 @@ func TestBug2040ARestoreThatLacksAnyOneRowIsRefused(t *testing.T) {
 		dsn := tempDB(t).DB
 		raw := testkit.Must(sql.Open("sqlite", dsn))
 		defer raw.Close()
-		loseEachRow(t, dsn, "rowid", func(statements string) { testkit.Must(raw.Exec(statements)) })
+		loseEachRow(t, dsn, "rowid", "line_pieces", func(statements string) { testkit.Must(raw.Exec(statements)) })
 	})
 	t.Run("postgres", func(t *testing.T) {
 		admin, dsn := billingtest.Postgres(t)
-		loseEachRow(t, dsn, "ctid", func(statements string) { testkit.Must(admin.Exec(t.Context(), statements)) })
+		loseEachRow(t, dsn, "ctid", "bill_pages", func(statements string) { testkit.Must(admin.Exec(t.Context(), statements)) })
 	})
 }
 
@@ -63,12 +63,12 @@ func TestBug2288ARestoreWithLaterProgressOfItsTenantsIsRefused(t *testing.T) {
 	}
 }
 
-func loseEachRow(t *testing.T, dsn, rowID string, exec func(string)) {
-	const tables = `windows tenants sheets adjustment_sheets unresolved line_batches line_pieces closed_tenants parts part_losses
+func loseEachRow(t *testing.T, dsn, rowID, lines string, exec func(string)) {
+	const tables = `windows tenants sheets adjustment_sheets unresolved line_batches closed_tenants parts part_losses
 		cell_levels checkpoints pages page_streams resumes names part_names earlier_names run_hosts cell_recoveries row_counts`
 	fillEveryTable(t, dsn)
 	db := openDB(t, dsn)
-	for table := range strings.FieldsSeq(tables) {
+	for table := range strings.FieldsSeq(tables + " " + lines) {
 		testkit.Must(db.Load(t.Context()))
 		one := fmt.Sprintf("FROM %s WHERE %s = (SELECT min(%[2]s) FROM %[1]s);", table, rowID)
 		exec("CREATE TABLE lost AS SELECT * " + one + "DELETE " + one)

@@ -78,7 +78,7 @@ func TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes(t *testing.
 	turns := make(chan struct{}, 6) // so that the server has enough connections
 	freezers := []*freezer{{statement: "INSERT INTO running_billers", midway: true}}
 	for _, statement := range []string{
-		"UPDATE biller SET closed_through", "INSERT INTO windows", `copy "sheets"`, `copy "pages"`, "INSERT INTO checkpoints",
+		"UPDATE biller SET closed_through", "INSERT INTO windows", "COPY bill_pages", "INSERT INTO sheets", `copy "pages"`, "INSERT INTO checkpoints",
 		"DELETE FROM pages", "DELETE FROM drafts", "INSERT INTO drafts",
 	} {
 		freezers = append(freezers, &freezer{statement: statement}, &freezer{statement: statement, midway: true})

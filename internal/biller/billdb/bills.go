@@ -6,9 +6,7 @@ import (
 	"database/sql"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
@@ -102,84 +100,6 @@ func (db *DB) Billed(ctx context.Context, from, to event.Time) (billed []core.Bi
 	return billed, db.countLate(ctx, billed, windows)
 }
 
-// sheet is lines of one window, or of its adjustments for one other.
-type sheet struct {
-	start, other event.Time // other is the window's end, or the start of the one that is adjusted
-	lines        []billtext.Line
-	commits      map[string]int64 // by tenant, as it is stored
-}
-
-// sheetQuery says which sheets to read.
-type sheetQuery struct {
-	table, other string
-	numbered     bool   // whether the table has commit_number
-	condition    string // more SQL, which begins with AND
-	tenant       string // as it is stored; if set, other tenants' lines are left out
-}
-
-// sheets yields whole windows' lines, by window, then by other and then by tenant.
-func (s sheetQuery) sheets(ctx context.Context, read reading, from, to event.Time) iter.Seq2[sheet, error] {
-	where := " FROM " + s.table + " WHERE window_start >= $1 AND window_start < $2 " + s.condition
-	commit := s.other // which numbers the rows of format 2
-	if s.numbered {
-		commit = fmt.Sprintf("CASE commit_number WHEN 0 THEN %d ELSE commit_number END", releasedCommit) // as format 3 may have it
-	}
-	query := "SELECT window_start, " + s.other + ", " + commit + ", lines" + where + " AND window_start <= coalesce((SELECT window_start" + where +
-		" ORDER BY window_start LIMIT 1 OFFSET 63), $2) ORDER BY window_start, " + s.other
-	return batches(func() (joined []sheet, err error) {
-		err = read(func(q querier) error {
-			for part, err := range each(ctx, q, query, between(from, to), s.scan) {
-				if err != nil {
-					return err
-				}
-				if n := len(joined) - 1; n >= 0 && joined[n].start == part.start && joined[n].other == part.other {
-					joined[n].lines = append(joined[n].lines, part.lines...)
-					maps.Copy(joined[n].commits, part.commits)
-				} else {
-					joined = append(joined, part)
-				}
-				from = part.start + 1
-			}
-			return nil
-		})
-		return joined, err
-	})
-}
-
-func (s sheetQuery) scan(rows *sql.Rows) (part sheet, err error) {
-	var text []byte
-	var commit int64
-	if err := rows.Scan(&part.start, &part.other, &commit, &text); err != nil {
-		return part, err
-	}
-	part.lines, err = billtext.ParseSheet(text)
-	part.lines = slices.DeleteFunc(part.lines, func(l billtext.Line) bool { return s.tenant != "" && l[0] != s.tenant })
-	part.commits = make(map[string]int64, len(part.lines))
-	for i := range part.lines {
-		part.commits[part.lines[i][0]] = commit
-	}
-	return part, err
-}
-
-// rows yields the lines of some sheets as rows, each sheet's by tenant. End is the sheet's other.
-func (db *DB) rows(sheets iter.Seq2[sheet, error]) iter.Seq2[billing.Row, error] {
-	return func(yield func(billing.Row, error) bool) {
-		for s, err := range sheets {
-			slices.SortFunc(s.lines, func(a, b billtext.Line) int { return strings.Compare(billtext.Unescape(a[0]), billtext.Unescape(b[0])) })
-			for i := 0; i < len(s.lines) && err == nil; i++ {
-				r := billing.Row{Start: s.start, End: s.other, Commit: s.commits[s.lines[i][0]]}
-				if err = s.lines[i].Parse(&r, db.released); err == nil && !yield(r, nil) {
-					return
-				}
-			}
-			if err != nil {
-				yield(billing.Row{}, err)
-				return
-			}
-		}
-	}
-}
-
 // Rows yields the closed rows of the windows that start in [from, to), by window and then by tenant.
 func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.Row, error] {
 	return db.TenantRows(ctx, "", from, to)
@@ -187,13 +107,13 @@ func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.R
 
 // TenantRows is Rows for one tenant, or for all if that is empty.
 func (db *DB) TenantRows(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
-	query := sheetQuery{table: "sheets", other: "window_end", numbered: !db.released, tenant: billtext.Escape(tenant)}
+	query := db.sheetQuery("sheets", "window_end", tenant)
 	if tenant != "" && !db.released {
-		numbers, err := readAll(ctx, db, "SELECT sheet FROM tenants WHERE name = $1", []any{query.tenant}, scanOne[string])
+		numbers, err := readAll(ctx, db, "SELECT sheet FROM tenants WHERE name = $1", []any{billtext.Escape(tenant)}, scanOne[string])
 		if len(numbers) == 0 {
 			return batches(func() ([]billing.Row, error) { return nil, err })
 		}
-		query.condition = "AND sheet = " + numbers[0]
+		query.number = numbers[0]
 	}
 	return db.rows(query.sheets(ctx, db.reading(ctx), from, to))
 }
@@ -206,7 +126,7 @@ type Adjustment struct {
 
 // Adjustments yields those of the same rows as TenantRows, by window, then by For and then by tenant.
 func (db *DB) Adjustments(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Adjustment, error] {
-	query := sheetQuery{table: "adjustment_sheets", other: "for_window_start", numbered: true, tenant: billtext.Escape(tenant)}
+	query := db.sheetQuery("adjustment_sheets", "for_window_start", tenant)
 	return func(yield func(Adjustment, error) bool) {
 		if db.released {
 			return

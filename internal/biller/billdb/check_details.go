@@ -15,10 +15,21 @@ type lack struct {
 	condition    string
 }
 
-var lacks = []lack{
+// lacks returns those of a format.
+func (d *dialect) lacks(format int) []lack {
+	if !d.hasPages(format) {
+		return append([]lack{{levelsVersion, "line_pieces", "line_batches", "true"}}, commonLacks...)
+	}
+	const hasNoPages = "NOT EXISTS (SELECT 1 FROM bill_pages WHERE bill_pages.window_start = line_batches.window_start)"
+	return append([]lack{
+		{format, "bill_pages", "sheets", "lines = ''"}, {format, "line_batches", "sheets", "lines = ''"},
+		{format, "line_pieces", "line_batches", hasNoPages},
+	}, commonLacks...)
+}
+
+var commonLacks = []lack{
 	{releasedVersion + 1, "adjustment_sheets", "windows", "adjustments > 0"},
 	{releasedVersion + 1, "unresolved", "windows", "unresolved > 0"},
-	{levelsVersion, "line_pieces", "line_batches", "true"},
 	{levelsVersion, "line_batches", "line_pieces", "piece = 0 AND " + hasStoredLines},
 }
 
@@ -50,7 +61,7 @@ func (d *dialect) checkDetails(ctx context.Context, q querier, format int, from 
 	}
 	const query = `SELECT coalesce((SELECT window_start FROM %s WHERE %s AND window_start >= $1
 		AND window_start > (SELECT coalesce(max(window_start), 0) FROM %s) ORDER BY window_start LIMIT 1), 0)`
-	for _, l := range lacks {
+	for _, l := range d.lacks(format) {
 		if format < l.since {
 			continue
 		}

@@ -93,7 +93,6 @@ type dialect struct {
 	insertInto   string
 	numbered     bool // whether parameters are $1, $2, … rather than ?
 	rowsPerQuery int
-	largestSheet int    // in tenants
 	dropViews    string // makes way for new views of rows, unless {replace} does
 	lineSQL      lineSQL
 }
@@ -114,18 +113,17 @@ var (
 		rowsPerQuery: 32,
 		dropViews:    "DROP VIEW bills; DROP VIEW adjustments;",
 		lineSQL:      sqliteLines,
-		largestSheet: 256, // it reads a sheet once for each tenant in a list
 		ownSince3:    sqlitefile.TraceTable + "; DROP VIEW bills;" + billsView,
 	}
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",
-			"{lines}", "json_array_elements(CAST(lines AS json)) WITH ORDINALITY", "{index}", "ordinality - 1",
+			"{lines}", "json_array_elements(CAST(nullif(lines, '') AS json)) WITH ORDINALITY", "{index}", "ordinality - 1",
 			"{same sheet}", "tenants.sheet = sheets.sheet",
 			"{replace}", "OR REPLACE", "{by name}", "INDEX tenants_by_name ON tenants USING hash", // a B-tree refuses long names
 			"{field ", "value ->> ", " of line}", ""),
 		lockSchema: "SELECT pg_advisory_xact_lock(hashtext('plimsoll schema'))",
-		// Compressing these would take most of a commit's time. A sheet that fits a page stays in its row.
-		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160); ALTER TABLE adjustment_sheets ALTER lines SET STORAGE EXTERNAL;
+		// Compressing these would take most of the time that they take to write.
+		tuneSchema: `; ALTER TABLE sheets ALTER lines SET STORAGE EXTERNAL;
 			ALTER TABLE pages ALTER data SET STORAGE EXTERNAL; ALTER TABLE drafts ALTER lines SET STORAGE EXTERNAL`,
 		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
 		hasSchema: `SELECT count(*) > 0 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
@@ -136,7 +134,7 @@ var (
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,
 		// None of the server's timeouts covers a statement that has been sent in part.
 		breakLock: `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-			WHERE datname = current_database() AND wait_event = 'ClientRead' AND query_start < now() - interval '30s'
+			WHERE datname = current_database() AND wait_event = 'ClientRead' AND query_start < now() - make_interval(secs => $1)
 			AND pid IN (` + writingSessions + `)
 			AND state = 'active'`,
 		setAside:     "ALTER TABLE sheets RENAME TO released_sheets;",
@@ -146,7 +144,6 @@ var (
 		numbered:     true,
 		rowsPerQuery: 4096,
 		lineSQL:      postgresLines,
-		largestSheet: 16 << 10,
 	}
 )
 
@@ -156,8 +153,12 @@ const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '3
 
 // since6 is what format 7 adds.
 func (db *DB) since6() string {
-	return db.types.Replace("; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
-		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
+	own := ""
+	if db.dialect == postgres {
+		own = "; " + pagesTable + ";" + pagedViews()
+	}
+	return db.types.Replace("; "+tailsTable+"; "+lostHostsTable+"; "+droppedHostsTable+
+		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts'); "+streamsTable+cutoffColumns) + own
 }
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.

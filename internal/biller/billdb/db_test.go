@@ -230,7 +230,7 @@ func testContradictions(t *testing.T, fresh func() string) {
 		"UPDATE biller SET closed_through = 0, first_window = 0, tenants = 0, commit_number = 0",
 		"DELETE FROM windows", "DELETE FROM sheets", "DELETE FROM tenants", "DELETE FROM checkpoints", "DELETE FROM pages",
 		"UPDATE windows SET adjustments = 1", "UPDATE windows SET unresolved = 1", // bug 2040: as if those tables had been skipped
-		"INSERT INTO line_batches SELECT window_start, 1, 1 FROM windows", "DELETE FROM line_batches",
+		"INSERT INTO line_batches SELECT window_end, 1, 1 FROM windows", "DELETE FROM line_batches",
 		"UPDATE checkpoints SET state = replace(state, '2027', '2026')",
 	} {
 		db, w := openNew(t, fresh()), hour(0, billing.Line{Tenant: "t"})

@@ -109,7 +109,7 @@ func (d *Drafter) Set(ctx context.Context, drafts []Draft) (written int64, err e
 
 // Provisional returns the rows that a Drafter last stored. Some windows may have closed since.
 func (db *DB) Provisional(ctx context.Context) (rows []billing.Row, err error) {
-	sheets := sheetQuery{table: "provisional", other: "window_end"}.sheets(ctx, db.reading(ctx), event.Unset, event.Unset)
+	sheets := db.sheetQuery("provisional", "window_end", "").sheets(ctx, db.reading(ctx), event.Unset, event.Unset)
 	if !db.released {
 		sheets = each(ctx, db.sql, "SELECT window_start, window_end, lines FROM drafts ORDER BY window_start", nil, scanDraft)
 	}
@@ -142,6 +142,6 @@ func scanDraft(rows *sql.Rows) (s sheet, err error) {
 	if data, err = decompressor.DecodeAll(data, nil); err != nil {
 		return s, err
 	}
-	s.lines, err = billtext.ParseSheet(data)
+	s.rows, err = storedRows(data, 0, 0, "")
 	return s, err
 }

@@ -147,8 +147,7 @@ func (db *DB) writeProgress(ctx context.Context, tx *transaction, p billing.Prog
 	if err := db.insert(ctx, tx, &rows); err != nil {
 		return err
 	}
-	_, err := tx.ExecContext(ctx, "INSERT INTO row_counts VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET total = excluded.total", progressSum, sumOfProgress(p))
-	return err
+	return tx.send(ctx, "INSERT INTO row_counts VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET total = excluded.total", progressSum, sumOfProgress(p))
 }
 
 // progressSum names the row of table row_counts that has the sum of the times in table closed_tenants. Tenants
@@ -183,7 +182,7 @@ func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*co
 	var closed *billing.Progress
 	for _, w := range windows {
 		if w.Level != event.Unset {
-			if _, err := tx.ExecContext(ctx, "UPDATE biller SET level_through = $1", int64(w.Level)); err != nil {
+			if err := tx.send(ctx, "UPDATE biller SET level_through = $1", int64(w.Level)); err != nil {
 				return err
 			}
 		}

@@ -61,30 +61,40 @@ func hashRows(rows []billing.Line) int64 {
 // fingerprintColumn is its place among the columns of table windows.
 const fingerprintColumn = 14
 
-// setFingerprints fills in that column of each new window. It can be called again when a commit is retried.
-func (t *billTables) setFingerprints(ctx context.Context, tx *transaction) error {
-	if len(t.whole) == 0 {
-		return nil
+// openWindows is what a commit must know of the earlier ones. The Session keeps it, so that a commit reads nothing.
+type openWindows struct {
+	fingerprint int64                // of the last closed window
+	rowHashes   map[event.Time]int64 // of each open window's early rows
+	unresolved  map[event.Time]int64 // the number of each one's next entry
+}
+
+func readOpenWindows(ctx context.Context, q querier, closedThrough event.Time) (openWindows, error) {
+	const query = `SELECT window_start, rows_hash, 0 FROM parts
+		UNION ALL SELECT window_start, 0, max(number) + 1 FROM unresolved WHERE window_start >= $1 GROUP BY window_start`
+	o := openWindows{rowHashes: map[event.Time]int64{}, unresolved: map[event.Time]int64{}}
+	if err := q.QueryRowContext(ctx, selectFingerprint(schemaVersion), int64(event.MaxTime)).Scan(&o.fingerprint); err != nil {
+		return o, err
 	}
-	var fingerprint int64
-	if err := tx.QueryRowContext(ctx, selectFingerprint(schemaVersion), int64(event.MaxTime)).Scan(&fingerprint); err != nil {
-		return err
-	}
-	sums := maps.Clone(t.rowHashes)
-	_, err := all(ctx, tx, "SELECT window_start, rows_hash FROM parts", nil, func(rows *sql.Rows) (start event.Time, err error) {
-		var sum int64
-		err = rows.Scan(&start, &sum)
-		sums[start] += sum
+	_, err := all(ctx, q, query, []any{int64(closedThrough)}, func(rows *sql.Rows) (start event.Time, err error) {
+		var sum, entries int64
+		err = rows.Scan(&start, &sum, &entries)
+		o.rowHashes[start] += sum
+		o.unresolved[start] += entries
 		return start, err
 	})
-	if err != nil {
-		return err
-	}
-	for i, window := range t.whole {
-		fingerprint = nextFingerprint(fingerprint, window, sums[window.Start])
-		t.windows.rows[i][fingerprintColumn] = fingerprint
-	}
-	return nil
+	return o, err
+}
+
+func (o openWindows) clone() openWindows {
+	return openWindows{o.fingerprint, maps.Clone(o.rowHashes), maps.Clone(o.unresolved)}
+}
+
+// close returns the fingerprint of a window, all of whose rows are in rowHashes, and forgets the window.
+func (o *openWindows) close(w *core.Window) int64 {
+	o.fingerprint = nextFingerprint(o.fingerprint, w, o.rowHashes[w.Start])
+	delete(o.rowHashes, w.Start)
+	delete(o.unresolved, w.Start)
+	return o.fingerprint
 }
 
 // nextFingerprint leaves out the unresolved entries, which can vary with the moments at which rows closed early.

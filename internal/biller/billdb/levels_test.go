@@ -43,7 +43,7 @@ func TestFormat4IsUpgradedAndItsBillerCanThenCommitNothing(t *testing.T) {
 		old := testkit.Must(Open(t.Context(), dsn))
 		defer func() { _ = old.Close() }()
 		const commit = "UPDATE biller SET writer = '4 ABCDEFGH'"
-		testkit.Must(old.sql.ExecContext(t.Context(), billingtest.ToFormat5+"DROP VIEW bill_lines; DROP VIEW adjustment_lines; DROP TABLE line_pieces; DROP TABLE line_batches; DROP TABLE IF EXISTS running_billers; DROP TABLE cell_levels; DROP TABLE cell_recoveries; ALTER TABLE windows DROP COLUMN drops; ALTER TABLE windows DROP COLUMN fingerprint; ALTER TABLE parts DROP COLUMN rows_hash; UPDATE biller SET version = 4, writer = ''; "+commit))
+		testkit.Must(old.sql.ExecContext(t.Context(), toFormat5(old)+"DROP VIEW IF EXISTS bill_lines; DROP VIEW IF EXISTS adjustment_lines; DROP TABLE line_pieces; DROP TABLE line_batches; DROP TABLE IF EXISTS running_billers; DROP TABLE cell_levels; DROP TABLE cell_recoveries; ALTER TABLE windows DROP COLUMN drops; ALTER TABLE windows DROP COLUMN fingerprint; ALTER TABLE parts DROP COLUMN rows_hash; UPDATE biller SET version = 4, writer = ''; "+commit))
 		testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
 		version, err := readVersion(t.Context(), old.sql)
 		_, levelErr := readLevel(t.Context(), old.sql, 0)
@@ -58,10 +58,9 @@ func TestFormat4IsUpgradedAndItsBillerCanThenCommitNothing(t *testing.T) {
 
 func TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade(t *testing.T) {
 	admin, dsn := billingtest.Postgres(t)
+	testkit.Must(admin.Exec(t.Context(), toFormat5(openNew(t, dsn))+`CREATE ROLE "Invoices"; GRANT SELECT ON windows TO "Invoices"`))
 	testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
-	testkit.Must(admin.Exec(t.Context(), billingtest.ToFormat5+`CREATE ROLE "Invoices"; GRANT SELECT ON windows TO "Invoices"`))
-	testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
-	for table, want := range map[string]bool{"part_losses": true, "pages": false} {
+	for table, want := range map[string]bool{"part_losses": true, "bill_pages": true, "pages": false} {
 		var reads bool
 		if err := admin.QueryRow(t.Context(), "SELECT has_table_privilege('Invoices', $1, 'SELECT')", table).Scan(&reads); err != nil || reads != want {
 			t.Errorf("whether it may read %s: %v, %v", table, reads, err)

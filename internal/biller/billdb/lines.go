@@ -18,7 +18,7 @@ const LinesPerPart = lines.PerPart
 
 const (
 	// A row's own lines have its window for a for_window_start. Those of adjustments are on no sheet.
-	// Only the pieces of a batch in line_batches count; see lines_stage.go.
+	// Only the pieces of a batch in line_batches count; see stage.go.
 	linesTable = `;
 CREATE TABLE line_batches (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, batch BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
 CREATE TABLE line_pieces (
@@ -27,14 +27,6 @@ CREATE TABLE line_pieces (
 	PRIMARY KEY (window_start, batch, piece));
 CREATE INDEX line_pieces_by_sheet ON line_pieces (sheet, window_start)`
 	noSheet = -1
-
-	// useLZ4 more than halves what PostgreSQL writes for a window, which shortens a large commit. A server that lacks
-	// LZ4 leaves the text as it is, since its other method takes longer than the writing that it would save.
-	useLZ4 = `; DO $$ BEGIN
-	EXECUTE 'ALTER TABLE sheets ALTER lines SET COMPRESSION lz4, ALTER lines SET STORAGE MAIN, RESET (toast_tuple_target)';
-	EXECUTE 'ALTER TABLE line_pieces ALTER words SET COMPRESSION lz4, ALTER words SET STORAGE MAIN,
-		ALTER lines SET COMPRESSION lz4, ALTER lines SET STORAGE MAIN, RESET (toast_tuple_target)';
-EXCEPTION WHEN feature_not_supported OR syntax_error THEN NULL; END $$`
 )
 
 // lineSQL is what differs between the databases in the views of lines. Each string is a format for fmt.
@@ -45,7 +37,6 @@ type lineSQL struct {
 	word    string // by index
 	product string // of an amount and a factor
 	joined  string // an aggregate that puts commas between texts
-	tune    string
 }
 
 var (
@@ -65,12 +56,17 @@ var (
 		word:    "(word.list ->> CAST(%s AS INTEGER))",
 		product: "(CAST(%s AS NUMERIC) * CAST(%s AS NUMERIC))",
 		joined:  "string_agg(%s, ',')",
-		tune:    "; ALTER TABLE line_pieces ALTER words SET STORAGE EXTERNAL, ALTER lines SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160)" + useLZ4,
 	}
 )
 
 // linesSchema is the statements that make the table of lines and its views.
 func (d *dialect) linesSchema() string {
+	bills, adjustments := d.lineViews()
+	return linesTable + d.types.Replace("; CREATE "+bills+"; CREATE "+adjustments)
+}
+
+// lineViews returns the views of the lines that are stored as JSON, from the word VIEW on.
+func (d *dialect) lineViews() (bills, adjustments string) {
 	const (
 		rowAmounts = `'{}', CAST({field 2 of line} AS {number}), CAST({field 3 of line} AS {number}), CAST({field 4 of line} AS {number}),
 	{field 5 of line}, coalesce({field 6 of line}, '{}'), commit_number`
@@ -78,14 +74,13 @@ func (d *dialect) linesSchema() string {
 	)
 	s := &d.lineSQL
 	tenant := fmt.Sprintf(s.word, s.fieldAt(0))
-	return linesTable + s.tune + d.types.Replace(`;
-CREATE VIEW bill_lines AS SELECT window_start, window_end, name AS tenant, `+s.amounts()+`
-	FROM line_batches JOIN line_pieces USING (window_start, batch), `+s.pieces+`, tenants WHERE `+strings.ReplaceAll(d.types.Replace("{same sheet}"), "sheets.", "line_pieces.")+` AND name = `+tenant+`
-UNION ALL SELECT window_start, window_end, name, `+rowAmounts+`
-	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line} AND `+hasNoLines+`;
-CREATE VIEW adjustment_lines AS SELECT window_start, for_window_start, `+tenant+` AS tenant, `+s.amounts()+`
-	FROM line_batches JOIN line_pieces USING (window_start, batch), `+s.pieces+` WHERE sheet = `+fmt.Sprint(noSheet)+`
-UNION ALL SELECT window_start, for_window_start, {field 0 of line}, `+rowAmounts+` FROM adjustment_sheets, {lines} WHERE `+hasNoLines)
+	return `VIEW bill_lines AS SELECT window_start, window_end, name AS tenant, ` + s.amounts() + `
+	FROM line_batches JOIN line_pieces USING (window_start, batch), ` + s.pieces + `, tenants WHERE ` + strings.ReplaceAll(d.types.Replace("{same sheet}"), "sheets.", "line_pieces.") + ` AND name = ` + tenant + `
+UNION ALL SELECT window_start, window_end, name, ` + rowAmounts + `
+	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line} AND ` + hasNoLines,
+		`VIEW adjustment_lines AS SELECT window_start, for_window_start, ` + tenant + ` AS tenant, ` + s.amounts() + `
+	FROM line_batches JOIN line_pieces USING (window_start, batch), ` + s.pieces + ` WHERE sheet = ` + fmt.Sprint(noSheet) + `
+UNION ALL SELECT window_start, for_window_start, {field 0 of line}, ` + rowAmounts + ` FROM adjustment_sheets, {lines} WHERE ` + hasNoLines
 }
 
 func (s *lineSQL) fieldAt(index int) string { return fmt.Sprintf(s.field, index) }

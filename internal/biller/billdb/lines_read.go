@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"iter"
 
@@ -59,37 +58,43 @@ func (r *LineReader) Part(ctx context.Context, row *billing.Row, n int) ([]billi
 
 // piece returns an empty one if the database has none.
 func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) (*billtext.Piece, error) {
-	const neighbours = 64
 	if r.pieces == nil || r.window != row.Start {
 		r.window, r.pieces = row.Start, map[pieceKey]*billtext.Piece{}
 	}
 	if p := r.pieces[key]; p != nil {
 		return p, nil
 	}
-	first, last := key.number, key.number
-	if len(r.pieces) > 0 && row.Stored.Count < LinesPerPart { // the caller wants many tenants
-		first = key.number / neighbours * neighbours
-		last = first + neighbours - 1
-	}
-	const query = `SELECT piece, words, lines FROM line_pieces WHERE window_start = $1 AND piece >= $3 AND piece <= $4
-		AND batch = (SELECT batch FROM line_batches WHERE window_start = $1 AND commit_number = $2)`
+	query, bounds := piecesAround(key.number, len(r.pieces) > 0 && row.Stored.Count < LinesPerPart)
+	found, err := readAll(ctx, r.db, query, append([]any{int64(row.Start), row.Commit}, bounds...), scanPiece)
 	wanted := new(billtext.Piece)
-	_, err := readAll(ctx, r.db, query, []any{int64(row.Start), row.Commit, first, last}, func(rows *sql.Rows) (number int64, err error) {
-		var words, lines []byte
-		if err := rows.Scan(&number, &words, &lines); err != nil {
-			return 0, err
-		}
-		p, err := billtext.ParsePiece(words, lines)
+	for _, stored := range found {
+		p, err := billtext.ParsePiece(stored.words, stored.lines)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if number == key.number {
+		if stored.pieceKey == key {
 			wanted = p
 		}
 		if !p.IsWholePart {
-			r.pieces[pieceKey{row.Commit, number}] = p
+			r.pieces[stored.pieceKey] = p
 		}
-		return number, nil
-	})
+	}
 	return wanted, err
+}
+
+// piecesAround returns a query for a piece, and its arguments after the window and the commit. If the caller
+// wants many tenants, it also reads the neighbours: the next pieces, or the first pages of the next sheets.
+func piecesAround(number int64, many bool) (query string, bounds []any) {
+	const ofCommit, pieces, sheets, firstPages = "b.window_start = $1 AND commit_number = $2", 64, 32, 32
+	around := func(span int64) []any {
+		if !many {
+			return []any{number, number}
+		}
+		return []any{number &^ (span - 1), number | (span - 1)}
+	}
+	if number&pagedBit != 0 {
+		return selectPagedPieces(ofCommit+" AND (page <= $5 OR page = $6)", 3, 4), append(around(sheets<<32), firstPages, number&(pagedBit-1))
+	}
+	return `SELECT commit_number, piece, words, lines FROM line_batches AS b CROSS JOIN line_pieces AS p
+		WHERE ` + ofCommit + " AND p.window_start = b.window_start AND p.batch = b.batch AND piece >= $3 AND piece <= $4", around(pieces)
 }

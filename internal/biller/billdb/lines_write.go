@@ -15,7 +15,6 @@ type piecePlan struct {
 	start, end   event.Time
 	commitNumber int64
 	batch        int64
-	staged       bool
 	lines        int
 	rows         []*billing.Line
 	pieces       []plannedPiece
@@ -51,13 +50,12 @@ func (p *piecePlan) add(row *billing.Line, adjusted event.Time, sheet int32) int
 }
 
 // pieceTable returns the rows of line_pieces for some plans, which are encoded as they are inserted.
-// It has only the share that falls to one of so many streams.
-func pieceTable(plans []*piecePlan, stream, streams int) *table {
-	atOnce := 32 / streams
-	t := &table{name: "line_pieces", columns: []string{"window_start", "batch", "piece", "window_end", "for_window_start", "sheet", "words", "lines"}}
+func pieceTable(plans []*piecePlan) *table {
+	const atOnce = 32
+	t := &table{name: "line_pieces"}
 	encoders := make([]billtext.PieceEncoder, min(runtime.GOMAXPROCS(0), atOnce))
 	for _, plan := range plans {
-		for first := stream * atOnce; first < len(plan.pieces); first += streams * atOnce {
+		for first := 0; first < len(plan.pieces); first += atOnce {
 			end := min(first+atOnce, len(plan.pieces))
 			t.batches = append(t.batches, func() ([][]any, error) { return plan.encode(first, end, encoders) })
 		}

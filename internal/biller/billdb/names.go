@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -45,14 +46,25 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 	if !s.byTenant {
 		return s.db.insert(ctx, tx, namesTable(all))
 	}
+	if len(all) == 0 {
+		return nil
+	}
+	first, end := event.MaxTime, event.Unset
 	for _, n := range all {
-		from := event.Unset
-		if n.PartsEvents > 0 {
-			from = n.From
-		}
-		earlier, err := readPartNames(ctx, tx, n.Slot, from, n.To)
-		if err != nil {
-			return err
+		first, end = min(first, n.firstPart()), max(end, n.To)
+	}
+	parts, err := readPartNames(ctx, tx, everySlot, first, end) // in one round trip, and then kept as the table changes
+	if err != nil {
+		return err
+	}
+	for _, n := range all {
+		from := n.firstPart()
+		isEarlier := func(part Named) bool { return part.Slot == n.Slot && from <= part.From && part.From < n.To }
+		var earlier []Named
+		for _, part := range parts {
+			if isEarlier(part) {
+				earlier = append(earlier, part)
+			}
 		}
 		if n.LacksEvents > 0 && (len(earlier) == 0 || earlier[0].PartsEvents < n.LacksEvents) {
 			continue // release 0.2 left a part without its names
@@ -66,7 +78,9 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 			return err
 		}
 		rows := namesTable([]Named{n})
-		if n.PartsEvents > 0 {
+		if parts = slices.DeleteFunc(parts, isEarlier); n.PartsEvents > 0 {
+			at, _ := slices.BinarySearchFunc(parts, n.From, func(part Named, from event.Time) int { return cmp.Compare(part.From, from) })
+			parts = slices.Insert(parts, at, n)
 			rows = &table{name: "part_names"}
 			rows.add(int64(n.Slot), int64(n.From), int64(n.PartsEvents), n.Names.Encode(), int64(n.Life))
 		}
@@ -77,13 +91,23 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 	return nil
 }
 
+// firstPart returns the start of the first window whose parts' names these take in.
+func (n *Named) firstPart() event.Time {
+	if n.PartsEvents > 0 {
+		return n.From
+	}
+	return event.Unset
+}
+
+const everySlot = -1
+
 // readPartNames returns the rows of the windows that start in [from, to), in order and with no To.
 func readPartNames(ctx context.Context, q querier, slot int, from, to event.Time) ([]Named, error) {
-	const query = `SELECT window_start, events, names FROM part_names
-		WHERE slot = $1 AND window_start >= $2 AND window_start < $3 ORDER BY window_start`
+	const query = `SELECT slot, window_start, events, names FROM part_names
+		WHERE $1 IN (slot, -1) AND window_start >= $2 AND window_start < $3 ORDER BY window_start`
 	return all(ctx, q, query, []any{int64(slot), int64(from), int64(to)}, func(rows *sql.Rows) (n Named, err error) {
 		var data []byte
-		if err := rows.Scan(&n.From, &n.PartsEvents, &data); err != nil {
+		if err := rows.Scan(&n.Slot, &n.From, &n.PartsEvents, &data); err != nil {
 			return n, err
 		}
 		n.Names, err = runs.Decode(data)

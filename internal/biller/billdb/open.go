@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
@@ -20,15 +21,16 @@ type DB struct {
 	*dialect
 	file *sqlitefile.File // nil for PostgreSQL
 	// released says that it has format 2, which can only be read.
-	released bool
-	earlier  int    // the format that a reader found, if it is not the present one
-	place    string // see Created
-	created  bool
-	writes   bool
-	current  bool        // it must not be a standby, which may lag
-	follows  bool        // see OpenFollowing
-	listed   *Closed     // see BeginListing
-	timedOut atomic.Bool // whether contend last did
+	released    bool
+	earlier     int    // the format that a reader found, if it is not the present one
+	place       string // see Created
+	created     bool
+	writes      bool
+	current     bool          // it must not be a standby, which may lag
+	follows     bool          // see OpenFollowing
+	listed      *Closed       // see BeginListing
+	timedOut    atomic.Bool   // whether contend last did
+	frozenAfter time.Duration // for tests; see contend
 	// turn has SQLite's writers take turns in order. The file's own lock would let a busy one keep out the others.
 	turn chan struct{}
 }
@@ -72,7 +74,7 @@ func (db *DB) connect(ctx context.Context, dsn string) (*DB, error) {
 func (db *DB) use(pool *sql.DB, d *dialect) {
 	size := connections
 	if d == postgres && db.writes {
-		size += stageStreams + streamCount
+		size += stageSessions + streamCount
 	}
 	pool.SetMaxOpenConns(size)
 	pool.SetMaxIdleConns(size)

@@ -72,9 +72,8 @@ func TestAStandbyEndsABillerThatFrozeInTheMiddleOfItsRows(t *testing.T) {
 
 func testFrozenInItsRows(t *testing.T, write func(context.Context, *Session) error) {
 	_, url := billingtest.Postgres(t)
-	frozen, standby, hasty := openNew(t, url), openNew(t, url), *postgres
-	hasty.breakLock = strings.Replace(hasty.breakLock, "30s", "0.2s", 1)
-	standby.dialect = &hasty
+	frozen, standby := openNew(t, url), openNew(t, url)
+	standby.frozenAfter = 200 * time.Millisecond
 	session := load(t, standby)
 	copying, thaw, failed := make(chan struct{}), make(chan struct{}), make(chan error)
 	go func() {
@@ -83,7 +82,7 @@ func testFrozenInItsRows(t *testing.T, write func(context.Context, *Session) err
 				return err
 			}
 			return tx.conn.Raw(func(conn any) error {
-				_, err := conn.(*stdlib.Conn).Conn().CopyFrom(t.Context(), pgx.Identifier{"sheets"}, sheetTable().columns, pgx.CopyFromFunc(func() ([]any, error) {
+				_, err := conn.(*stdlib.Conn).Conn().CopyFrom(t.Context(), pgx.Identifier{"pages"}, pageTable(nil).columns, pgx.CopyFromFunc(func() ([]any, error) {
 					close(copying)
 					<-thaw
 					return nil, nil

@@ -18,7 +18,7 @@ var (
 	// countedTables adds those that a reader of bills does not need, and so may have no right to read.
 	countedTables = append([]string{"pages", "resumes", "names", "part_names", "earlier_names", "run_hosts", "cell_recoveries"}, billedTables...)
 	// allCounted adds those of format 7.
-	allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams"}, countedTables...)
+	allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, countedTables...)
 )
 
 // counted returns the tables that the database's format counts.
@@ -26,7 +26,15 @@ func (db *DB) counted() []string {
 	if db.precedes(witnessedVersion) {
 		return countedTables
 	}
-	return allCounted
+	return slices.DeleteFunc(slices.Clone(allCounted), func(table string) bool { return table == "bill_pages" && db.dialect == sqlite })
+}
+
+// billed returns the tables that a reader of bills needs, in some format.
+func (d *dialect) billed(format int) []string {
+	if d.hasPages(format) {
+		return append([]string{"bill_pages"}, billedTables...)
+	}
+	return billedTables
 }
 
 func rowCountsTable() string {
@@ -90,7 +98,7 @@ func countOf(tables []string) string {
 	expression := "CASE name"
 	for _, table := range tables {
 		counted := table
-		if table == "line_pieces" { // others may have been staged for a commit that never came
+		if table == "line_pieces" || table == "bill_pages" { // others may have been staged for a commit that never came
 			counted += " JOIN line_batches USING (window_start, batch)"
 		}
 		expression += fmt.Sprintf(" WHEN '%s' THEN (SELECT count(*) FROM %s)", table, counted)

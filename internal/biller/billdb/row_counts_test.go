@@ -25,12 +25,14 @@ func TestBug2272ARestoreWithoutBothTablesOfLinesIsRefused(t *testing.T) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn := fresh()
 		db := openNew(t, dsn)
-		testkit.Check(t, load(t, db).Write(t.Context(), hour(0, rowsWithLines(2)...)))
+		session := load(t, db)
+		session.writesText = true
+		testkit.Check(t, session.Write(t.Context(), hour(0, rowsWithLines(2)...)))
 		testkit.Must(db.sql.Exec("DELETE FROM line_pieces; DELETE FROM line_batches"))
 		if err := db.Check(t.Context()); !errors.Is(err, billing.ErrBadState) {
 			t.Errorf("a reader gets %v", err)
 		}
-		testkit.Must(db.sql.Exec(billingtest.ToFormat5))
+		testkit.Must(db.sql.Exec(toFormat5(db)))
 		if _, err := Open(t.Context(), dsn); !errors.Is(err, billing.ErrBadState) {
 			t.Errorf("an upgrade gives %v", err)
 		}

@@ -1,12 +1,14 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -54,8 +56,10 @@ type Session struct {
 	streams     *Streams              // from its first commit on
 	spared      []int64               // see Spare
 	untidy      bool                  // whether the last Write has left work for Tidy
-	retrying    bool                  // whether the last Write has failed
-	followed    bool                  // whether Follow has found commits, and the Session has made none since
+	open        openWindows
+	writesText  bool // for tests: whether PostgreSQL gets JSON too, as from release 0.5
+	repeated    bool // whether the last commit has found that an earlier try was committed
+	followed    bool // whether Follow has found commits, and the Session has made none since
 }
 
 // ErrOvertaken says that the database has changed since the Session last saw it.
@@ -97,6 +101,9 @@ func (s *Session) load(ctx context.Context, tx *transaction, unresolvedFrom even
 	}
 	if s.db.writes {
 		if s.sent, err = readSent(ctx, tx); err != nil {
+			return err
+		}
+		if s.open, err = readOpenWindows(ctx, tx, s.closedThrough); err != nil {
 			return err
 		}
 	}
@@ -191,7 +198,7 @@ var errSwap = errors.New("the database has changed under this biller")
 // contend is transact for work that changes the head or the drafts, which a frozen biller may have locked.
 func (db *DB) contend(ctx context.Context, work func(*transaction) error) error {
 	if db.timedOut.Swap(false) && db.breakLock != "" {
-		_, _ = db.sql.ExecContext(ctx, db.breakLock) // if it is not allowed, the work can only wait
+		_, _ = db.sql.ExecContext(ctx, db.breakLock, cmp.Or(db.frozenAfter, 30*time.Second).Seconds()) // if it is not allowed, the work can only wait
 	}
 	err := db.transact(ctx, nil, work)
 	if err != nil && ctx.Err() != nil {
@@ -216,7 +223,7 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 		}
 		return work(tx)
 	})
-	if errors.Is(err, errSwap) {
+	if s.repeated = errors.Is(err, errSwap); s.repeated {
 		var found head
 		found, err = readHead(ctx, s.db.sql)
 		next.commitNumber = found.commitNumber // an earlier try, with another number, may have been committed
@@ -309,7 +316,7 @@ func (db *DB) Check(ctx context.Context) error {
 		if _, _, err = check(ctx, tx); err != nil {
 			return err
 		}
-		return db.checkDetails(ctx, tx, db.format(), event.Unset, billedTables)
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, db.billed(db.format()))
 	})
 }
 

@@ -125,7 +125,7 @@ func (s *Snapshot) Check(ctx context.Context, from event.Time) error {
 	if _, _, err := check(ctx, s.q); err != nil {
 		return err
 	}
-	return s.dialect.checkDetails(ctx, s.q, int(s.Format), from, billedTables)
+	return s.dialect.checkDetails(ctx, s.q, int(s.Format), from, s.dialect.billed(int(s.Format)))
 }
 
 // Pin returns what the database bills.

@@ -25,13 +25,13 @@ func (s *Snapshot) Adjustments(ctx context.Context, parts []RowPart) (map[*billi
 	if len(rows) == 0 || s.released() {
 		return nil, Pieces{}, nil
 	}
-	const query = `SELECT commit_number, window_start, for_window_start, lines FROM adjustment_sheets
+	query := `SELECT commit_number, window_start, for_window_start, -1 - sheet, ` + s.stored("adjustment_sheets", "") + ` FROM adjustment_sheets AS s
 		WHERE window_start BETWEEN $1 AND $2 ORDER BY window_start, for_window_start`
 	byRow := map[*billing.Row][]Adjustment{}
 	var stored pieceRange
 	_, err := all(ctx, s.q, query, []any{int64(first), int64(last)}, func(found *sql.Rows) (adjusted event.Time, err error) {
 		var sheet Sheet
-		if err := found.Scan(&sheet.Commit, &sheet.Window, &adjusted, &sheet.text); err != nil {
+		if err := found.Scan(&sheet.Commit, &sheet.Window, &adjusted, &sheet.Number, &sheet.text); err != nil {
 			return adjusted, err
 		}
 		adjustments, err := sheet.Rows()

@@ -2,7 +2,6 @@ package billdb
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"math"
 	"strings"
@@ -84,7 +83,7 @@ type pieceRange struct {
 
 func (r *pieceRange) add(part RowPart) {
 	if *r == (pieceRange{}) {
-		r.firstWindow, r.low = event.MaxTime, pieceKey{math.MaxInt64, math.MaxInt64}
+		r.firstWindow, r.low, r.high = event.MaxTime, pieceKey{math.MaxInt64, math.MaxInt64}, pieceKey{0, math.MinInt64}
 	}
 	key := part.pieceKey()
 	r.firstWindow, r.lastWindow = min(r.firstWindow, part.Row.Start), max(r.lastWindow, part.Row.Start)
@@ -94,27 +93,37 @@ func (r *pieceRange) add(part RowPart) {
 
 // readPieces makes one query, or none if every range is empty. The operator compares a piece's sheet with noSheet.
 func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pieceRange) (Pieces, error) {
-	const inRange = `SELECT commit_number, piece, words, lines FROM line_batches AS b CROSS JOIN line_pieces AS p
-		WHERE b.window_start BETWEEN $%d AND $%d AND commit_number BETWEEN $%d AND $%d
-		AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN $%d AND $%d AND sheet + 0 %s %d`
+	const (
+		inCommits = "b.window_start BETWEEN $%d AND $%d AND commit_number BETWEEN $%d AND $%d"
+		inRange   = `SELECT commit_number, piece, words, %s FROM line_batches AS b CROSS JOIN line_pieces AS p WHERE %s
+			AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN CAST($%d AS BIGINT) AND CAST($%d AS BIGINT) AND sheet + 0 %s %d`
+	)
+	hasPages, lines := s.dialect.hasPages(int(s.Format)), "lines"
+	if hasPages {
+		lines = "convert_to(lines, 'UTF8')"
+	}
 	var queries []string
 	var args []any
 	for _, r := range ranges {
-		if n := len(args); r != (pieceRange{}) {
-			queries = append(queries, fmt.Sprintf(inRange, n+1, n+2, n+3, n+4, n+5, n+6, operator, noSheet))
-			args = append(args, int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number)
+		if r == (pieceRange{}) {
+			continue
 		}
+		n := len(args)
+		commits := fmt.Sprintf(inCommits, n+1, n+2, n+3, n+4)
+		queries = append(queries, fmt.Sprintf(inRange, lines, commits, n+5, n+6, operator, noSheet))
+		if hasPages {
+			queries = append(queries, selectPagedPieces(commits, n+5, n+6))
+		}
+		args = append(args, int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number)
 	}
 	pieces := Pieces{decoded: map[pieceKey]func() (*billtext.Piece, error){}}
 	if len(queries) == 0 {
 		return pieces, nil
 	}
-	_, err := all(ctx, s.q, strings.Join(queries, " UNION ALL "), args, func(rows *sql.Rows) (key pieceKey, err error) {
-		var words, lines []byte
-		err = rows.Scan(&key.commitNumber, &key.number, &words, &lines)
-		pieces.decoded[key] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(words, lines) })
-		return key, err
-	})
+	found, err := all(ctx, s.q, strings.Join(queries, " UNION ALL "), args, scanPiece)
+	for _, p := range found {
+		pieces.decoded[p.pieceKey] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(p.words, p.lines) })
+	}
 	return pieces, err
 }
 
@@ -122,7 +131,7 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 func (p RowPart) linesIn(stored *billtext.Piece, parser *billtext.LineParser) ([]billing.RowLine, error) {
 	found, err := parser.LinesOf(stored, p.Row.Tenant)
 	if err == nil && len(found) != p.Len() {
-		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", p.Row.Tenant, p.Row.Start)
+		err = contradiction("table `line_pieces` or `bill_pages` lacks lines of tenant %q for window %v", p.Row.Tenant, p.Row.Start)
 	}
 	return found, err
 }

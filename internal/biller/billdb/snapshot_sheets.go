@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -32,20 +31,19 @@ type Sheet struct {
 	released bool
 }
 
-// Size returns the length of the stored text.
+// Size returns the length of what is stored.
 func (s *Sheet) Size() int { return len(s.text) }
 
-// Hash returns a hash of the stored text.
+// Hash returns a hash of what is stored.
 func (s *Sheet) Hash() int64 { return int64(xxh3.Hash(s.text)) }
 
 // Rows decodes the sheet. The rows are in the order in which they are stored, and have no Lines.
 func (s *Sheet) Rows() ([]billing.Row, error) {
-	stored, err := billtext.ParseSheet(s.text)
+	// Format 3 has rows of commit 0, which would pass for provisional rows.
+	stored, err := storedRows(s.text, max(s.Commit, releasedCommit), s.Number, "")
 	rows := make([]billing.Row, len(stored))
 	for i := 0; i < len(rows) && err == nil; i++ {
-		// Format 3 has rows of commit 0, which would pass for provisional rows.
-		rows[i] = billing.Row{Start: s.Window, End: s.End, Commit: max(s.Commit, releasedCommit)}
-		err = stored[i].Parse(&rows[i], s.released)
+		rows[i], err = stored[i].decode(s.Window, s.End, s.released)
 	}
 	return rows, err
 }
@@ -53,9 +51,13 @@ func (s *Sheet) Rows() ([]billing.Row, error) {
 // sheets is the table of sheets, with the present format's columns.
 func (s *Snapshot) sheets() string {
 	if s.released() {
-		return "(SELECT window_start, first_line AS sheet, window_end AS commit_number, window_end, lines FROM sheets) AS sheets"
+		return "(SELECT window_start, first_line AS sheet, window_end AS commit_number, window_end, lines FROM sheets) AS s"
 	}
-	return "sheets"
+	return "sheets AS s"
+}
+
+func (s *Snapshot) stored(table, function string) string {
+	return s.dialect.storedSheet(int(s.Format), table, function)
 }
 
 // Portion limits a read of sheets. The sheet that passes Bytes is the last.
@@ -89,9 +91,9 @@ func (s *Snapshot) SheetsAfter(ctx context.Context, commit int64, most Portion) 
 // readSheets takes a condition with an order, whose parameters begin at $3. The database adds up the
 // sheets' sizes before it reads their text, since a sheet may have one row or many thousands.
 func (s *Snapshot) readSheets(ctx context.Context, most Portion, choice string, args ...any) ([]Sheet, error) {
-	query := `SELECT c, w, n, window_end, lines FROM (
+	query := `SELECT c, w, n, window_end, ` + s.stored("sheets", "") + ` FROM (
 			SELECT c, w, n, sum(size) OVER (ORDER BY c, w, n) - size AS earlier FROM (
-				SELECT commit_number AS c, window_start AS w, sheet AS n, octet_length(lines) AS size FROM ` + s.sheets() + ` WHERE ` + choice + ` LIMIT $1
+				SELECT commit_number AS c, window_start AS w, sheet AS n, coalesce(` + s.stored("sheets", "octet_length") + `, 0) AS size FROM ` + s.sheets() + ` WHERE ` + choice + ` LIMIT $1
 			) AS sized
 		) AS chosen CROSS JOIN ` + s.sheets() + ` WHERE earlier < $2 AND window_start = w AND sheet = n AND commit_number = c`
 	args = append([]any{int64(most.Sheets), int64(most.Bytes)}, args...)

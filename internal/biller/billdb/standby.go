@@ -62,9 +62,9 @@ func (db *DB) checkWhole(ctx context.Context, q querier, files []int64) error {
 }
 
 // writingSessions is a query for PostgreSQL's sessions that may have locked a row which another biller needs. Every
-// transaction that does so changes the head first, or else only the drafts, or only pages or staged lines.
+// transaction that does so changes the head first, or else only the drafts, or only pages of either kind.
 const writingSessions = `SELECT pid FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
-	AND relation IN (to_regclass('biller'), to_regclass('drafts'), to_regclass('pages'), to_regclass('line_pieces'))`
+	AND relation IN (to_regclass('biller'), to_regclass('drafts'), to_regclass('pages'), to_regclass('bill_pages'))`
 
 // EndFrozenCommit ends any biller's transaction that blocks another, and has waited for its own client for longer than
 // some time. PostgreSQL allows that between billers of one role. In SQLite only the process's death frees the lock.

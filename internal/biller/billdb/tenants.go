@@ -3,7 +3,6 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"maps"
 	"runtime"
 	"time"
 
@@ -15,21 +14,30 @@ import (
 type directory struct {
 	perSheet int
 	sheets   map[string]int32
+	last     *lastSheet
 	// added has the tenants that the transaction in progress adds, and rows their rows.
 	added map[string]int32
 	rows  table
 }
 
+// lastSheet is the one with the highest number. An earlier release may have put more or fewer tenants on each.
+type lastSheet struct {
+	number  int32
+	tenants int
+}
+
 // load reads the tenants that the directory lacks. They come in order, so it can be called again after a failure.
 func (d *directory) load(ctx context.Context, q querier, perSheet int) error {
 	if d.sheets == nil {
-		*d = directory{perSheet: perSheet, sheets: map[string]int32{}}
+		*d = directory{perSheet: perSheet, sheets: map[string]int32{}, last: new(lastSheet)}
 	}
 	_, err := all(ctx, q, "SELECT name, sheet FROM tenants WHERE number >= $1 ORDER BY number", []any{int64(len(d.sheets))}, func(rows *sql.Rows) (struct{}, error) {
 		var name string
 		var sheet int32
 		err := rows.Scan(&name, &sheet)
-		d.sheets[billtext.Unescape(name)] = sheet
+		if err == nil {
+			d.keep(billtext.Unescape(name), sheet)
+		}
 		return struct{}{}, err
 	})
 	return err
@@ -42,8 +50,25 @@ func (d *directory) begin() {
 
 // finish keeps those of one that was committed.
 func (d *directory) finish() {
-	maps.Copy(d.sheets, d.added)
+	for tenant, sheet := range d.added {
+		d.keep(tenant, sheet)
+	}
 	d.begin()
+}
+
+func (d *directory) keep(tenant string, sheet int32) {
+	d.sheets[tenant] = sheet
+	if sheet > d.last.number {
+		*d.last = lastSheet{number: sheet}
+	}
+	if sheet == d.last.number {
+		d.last.tenants++
+	}
+}
+
+// nextSheet returns that of the next new tenant.
+func (d *directory) nextSheet() int32 {
+	return d.last.number + int32((min(d.last.tenants, d.perSheet)+len(d.added))/d.perSheet)
 }
 
 func (d *directory) count() int64 { return int64(len(d.sheets) + len(d.added)) }
@@ -56,7 +81,7 @@ func (d *directory) sheetOf(tenant string) int32 {
 	}
 	if !known {
 		number := d.count()
-		sheet = int32(number / int64(d.perSheet))
+		sheet = d.nextSheet()
 		d.added[tenant] = sheet
 		d.rows.add(number, int64(sheet), billtext.Escape(tenant))
 	}
@@ -75,7 +100,7 @@ type dealt struct {
 // deal finds the sheet of each of so many rows. It calls tenant on all cores at once.
 func (d *directory) deal(rows int, tenant func(row int) string) dealt {
 	sheets := d.sheetsOf(rows, tenant)
-	order, ends := groupBySheet(sheets, int(d.count())/d.perSheet+1)
+	order, ends := groupBySheet(sheets, int(d.nextSheet())+1)
 	return dealt{order, ends}
 }
 
@@ -165,8 +190,12 @@ func inParts(count, parts int, do func(first, end int)) {
 	})
 }
 
-// tenantsPerSheet is higher for short windows, which make many more commits and fewer queries of a month.
+// tenantsPerSheet is higher in SQLite for short windows, which make many more commits and fewer queries of a month.
+// It reads a sheet once for each tenant in a list.
 func (d *dialect) tenantsPerSheet(window time.Duration) int {
-	const inAnHour = 32
-	return min(int(max(inAnHour*time.Hour/max(window, time.Second), inAnHour)), d.largestSheet)
+	const inAnHour, most = 32, 256
+	if d == postgres {
+		return pagedTenants
+	}
+	return min(int(max(inAnHour*time.Hour/max(window, time.Second), inAnHour)), most)
 }

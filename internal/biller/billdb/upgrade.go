@@ -178,16 +178,16 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 	}
 	d.begin()
 	read := func(work func(querier) error) error { return work(tx) }
-	for old, err := range (sheetQuery{table: "released_sheets", other: "window_end"}).sheets(ctx, read, event.Unset, event.Unset) {
-		for i := 0; i < len(old.lines) && err == nil; i++ {
-			err = old.lines[i].EscapeMeters()
+	for old, err := range (sheetQuery{dialect: db.dialect, format: releasedVersion, table: "released_sheets", other: "window_end"}).sheets(ctx, read, event.Unset, event.Unset) {
+		for i := 0; i < len(old.rows) && err == nil; i++ {
+			err = old.rows[i].line.EscapeMeters()
 		}
 		if err != nil {
 			return err
 		}
-		sheets := sheetTable()
-		sheets.batches = d.deal(len(old.lines), func(i int) string { return billtext.Unescape(old.lines[i][0]) }).batches(
-			func(sheet []byte, i int) []byte { return old.lines[i].Append(billtext.BeginLine(sheet)) },
+		sheets := table{name: "sheets", columns: []string{"window_start", "sheet", "commit_number", "window_end", "lines"}}
+		sheets.batches = d.deal(len(old.rows), func(i int) string { return old.rows[i].tenant }).batches(
+			func(sheet []byte, i int) []byte { return old.rows[i].line.Append(billtext.BeginLine(sheet)) },
 			func(number int, text string) []any {
 				return []any{int64(old.start), int64(number), int64(old.other), int64(old.other), text}
 			})

@@ -37,7 +37,7 @@ func (l *Line) Row(start, end event.Time) Row {
 	return Row{
 		Start: start, End: end, Tenant: l.Tenant, Events: l.Events,
 		RunningUS: l.Running.Big(), VCPUMilliUS: l.Sized[rules.VCPU].Big(), MemoryMiBUS: l.Sized[rules.Memory].Big(),
-		SizesUS: byName(l.Sizes), Values: byName(l.Meters),
+		SizesUS: ByName(l.Sizes), Values: ByName(l.Meters),
 	}
 }
 
@@ -48,15 +48,15 @@ func (l *Line) RowWithLines(start, end event.Time) (Row, error) {
 		row.Lines = append(row.Lines, RowLine{
 			Dimensions: line.Dimensions.Map(),
 			RunningUS:  line.Time[0].Big(), VCPUMilliUS: line.Time[1].Big(), MemoryMiBUS: line.Time[2].Big(),
-			SizesUS: byName(line.Sizes), Values: byName(line.Meters),
+			SizesUS: ByName(line.Sizes), Values: ByName(line.Meters),
 		})
 		return nil
 	})
 	return row, err
 }
 
-// byName returns nil if there is no sum.
-func byName(sums []lines.Named) map[string]*big.Int {
+// ByName returns nil if there is no sum.
+func ByName(sums []lines.Named) map[string]*big.Int {
 	if len(sums) == 0 {
 		return nil
 	}

@@ -12,11 +12,13 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
-// Piece is a row of line_pieces, whose lines have been told apart.
+// Piece is a row of line_pieces or a page of lines, whose lines have been told apart.
 type Piece struct {
+	page        *Page // or else it has words
 	words       []string
 	byTenant    map[string][]string // the text of each line, by the name as it is stored
 	IsWholePart bool                // whether one row fills it
@@ -25,7 +27,15 @@ type Piece struct {
 var errMalformedLine = errors.New("a stored line of a bill is malformed")
 
 // ParsePiece cuts the lines apart at their brackets. That is safe, since a line holds only numbers.
+// With no words, the lines are a page.
 func ParsePiece(words, lines []byte) (*Piece, error) {
+	if words == nil {
+		page, err := ParsePage(lines)
+		if err != nil {
+			return nil, err
+		}
+		return page.piece(), nil
+	}
 	p := &Piece{byTenant: map[string][]string{}}
 	if err := json.Unmarshal(words, &p.words); err != nil {
 		return nil, errors.Join(errMalformedLine, err)
@@ -52,6 +62,7 @@ type LineParser struct {
 	// These have what has been decoded already, by its word.
 	knownDimensions map[string]map[string]string
 	knownNames      map[string]string
+	sizes, meters   []lines.Named // scratch space
 	err             error
 }
 
@@ -64,7 +75,11 @@ func (p *LineParser) LinesOf(from *Piece, tenant string) (lines []billing.RowLin
 	texts := from.byTenant[Escape(tenant)]
 	lines = slices.Grow(lines, len(texts))
 	for _, text := range texts {
-		lines = append(lines, p.line(text))
+		if from.page != nil {
+			lines = append(lines, p.packedLine(from.page, text))
+		} else {
+			lines = append(lines, p.line(text))
+		}
 	}
 	return lines, p.err
 }

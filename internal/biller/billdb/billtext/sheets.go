@@ -1,5 +1,5 @@
-// Package billtext encodes and decodes the text in which a billing database keeps bills: sheets of rows, and pieces of
-// the rows' lines by dimension. It uses no database.
+// Package billtext encodes and decodes the forms in which a billing database keeps bills: sheets of rows, and pieces of
+// the rows' lines by dimension, as JSON or as packed pages. It uses no database.
 package billtext
 
 import (

@@ -59,6 +59,8 @@ var bugs = []bug{
 	{"pages: a commit overlooks a lost page", "biller/billdb/streams.go", "return tx.require(ctx, 0, errSwap, query, args...)", "return tx.send(ctx, query, args...)"},
 	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
 	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
+	{"pages: a size is stored whole, and read with its factor", "biller/billdb/billtext/page_encode.go", "e.addSum(&sizes[i].Sum, factor)", "e.addSum(&sizes[i].Sum, 1)"},
+	{"pages: a row is divided between pieces", "biller/billdb/stage.go", "w.lines.Len()+count > LinesPerPart", "w.lines.Len() >= LinesPerPart"},
 
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
 	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && sameWindows && (", "if sameWindows && ("},
@@ -70,7 +72,7 @@ var bugs = []bug{
 	{"stream: doubt ends before the last sheet", "biller/billstream/walk.go", "if !w.more {", "if true {"},
 	{"stream: two recoveries after one commit are alike", "biller/billdb/snapshot.go", "(shareRows || shareWindow)", "(shareRows || shareWindow || b.RebasedAfter > 0)"},
 	{"stream: a window passes its later parts", "biller/billstream/walk.go", "FirstWindowAfter(ctx, next.Commit,", "FirstWindowAfter(ctx, w.db.LastCommit,"},
-	{"stream: a fingerprint lacks the early rows", "biller/billdb/fingerprint.go", "sums[start] += sum", ""},
+	{"stream: a fingerprint lacks the early rows", "biller/billdb/bill_tables.go", "t.open.rowHashes[w.Start] += hash\n", ""},
 	{"stream: parts of a row share an id", "biller/billstream/page.go", "whole.Tenant, part.Number)", "whole.Tenant, 0)"},
 
 	// The cells as the billing database's witness. Each is caught by the seeded test of restores.
@@ -340,6 +342,9 @@ var (
 )
 
 var byHand = map[string]test{
+	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
+	"pages: a row is divided between pieces":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
+
 	"due: a recovered cell's late events are lost": {"testing/e2e/opstest", "TestP7ARecoveryUnderTheCutoffBillsEachLateEventOnce"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},

@@ -1,0 +1,141 @@
+package billdb
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// billTables is the rows of some windows.
+type billTables struct {
+	windows, sheets, adjustments, parts, unresolved table
+
+	staging *staging     // in PostgreSQL
+	pieces  []*piecePlan // in SQLite
+	rows    int          // by their windows' Weight
+
+	directory    *directory
+	open         openWindows // after these windows
+	commitNumber int64
+}
+
+// newBills returns the tables for a write, and moves a head past its windows.
+func (s *Session) newBills(w *Write, next *head) *billTables {
+	t := &billTables{
+		windows: table{name: "windows"}, sheets: table{name: "sheets"}, adjustments: table{name: "adjustment_sheets"},
+		parts: table{name: "parts"}, unresolved: table{name: "unresolved"}, directory: &s.directory, open: s.open.clone(),
+	}
+	if s.db.dialect == postgres && !s.writesText {
+		t.staging = s.db.newStaging()
+	}
+	// Each window has a number of its own, so that a follower can stop after any.
+	for _, window := range w.Windows {
+		t.commitNumber = max(s.nextCommit(), t.commitNumber+1)
+		if window.Closed == nil {
+			if next.closedThrough != event.Unset && window.Start != next.closedThrough {
+				panic(fmt.Sprintf("billdb: committing window %v after %v", window.Start, next.closedThrough))
+			}
+			next.closedThrough = window.End
+			if window.LeftOut {
+				continue
+			}
+			if next.firstWindow == event.Unset {
+				next.firstWindow = window.Start
+			}
+		}
+		t.commitNumber = s.numberOf(window, t.commitNumber, next.closedThrough)
+		t.add(window, w.ClosedAt)
+	}
+	next.tenants, next.commitNumber = s.directory.count(), t.commitNumber
+	return t
+}
+
+// add takes a window or a part.
+func (t *billTables) add(w *core.Window, closedAt event.Time) {
+	start, hash := int64(w.Start), hashRows(w.Lines)
+	t.open.rowHashes[w.Start] += hash
+	t.rows += w.Weight()
+	t.addUnresolved(w)
+	rows := t.directory.deal(len(w.Lines), func(i int) string { return w.Lines[i].Tenant })
+	if t.staging != nil {
+		t.staging.add(w, rows, t)
+	} else {
+		t.addText(w, rows)
+	}
+	if w.Closed != nil {
+		if len(w.Lines) > 0 {
+			t.parts.add(start, t.commitNumber, int64(w.Events()), hash)
+		}
+		return
+	}
+	sum := w.Tally()
+	columns := []any{start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
+		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)) + w.Early.Unresolved, int64(len(w.Adjustments)) + w.Early.Adjustments, jsonText(w.Tallies),
+		jsonText(append([]Drop{}, w.Drops...)), t.open.close(w)}
+	t.windows.add(append(columns, cutoffValues(w)...)...)
+}
+
+// addUnresolved numbers a window's entries on from those of its earlier parts.
+func (t *billTables) addUnresolved(w *core.Window) {
+	if w.LeftOut {
+		return
+	}
+	for _, u := range w.Unresolved {
+		t.unresolved.add(int64(w.Start), t.open.unresolved[w.Start], int64(u.For), string(u.Reason), billtext.Escape(u.Tenant), billtext.Escape(u.Sandbox), u.Cell, u.Detail)
+		t.open.unresolved[w.Start]++
+	}
+}
+
+// addText gives SQLite a window's rows, adjustments and lines as JSON.
+func (t *billTables) addText(w *core.Window, rows dealt) {
+	start := int64(w.Start)
+	plan := &piecePlan{start: w.Start, end: w.End, commitNumber: t.commitNumber, batch: rand.Int64()}
+	firstPieces := make([]int32, len(w.Lines))
+	for sheet := range rows.ends {
+		for _, i := range rows.onSheet(sheet) {
+			firstPieces[i] = plan.add(&w.Lines[i], w.Start, int32(sheet))
+		}
+	}
+	t.sheets.batches = append(t.sheets.batches, rows.batches(
+		func(sheet []byte, i int) []byte { return appendClosed(sheet, &w.Lines[i], firstPieces[i]) },
+		func(number int, text string) []any {
+			return []any{start, int64(number), plan.commitNumber, int64(w.End), text}
+		})...)
+	const sheetBytes = 256 << 10
+	var text []byte
+	for i := range w.Adjustments {
+		a := &w.Adjustments[i]
+		text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, noSheet))
+		if i+1 == len(w.Adjustments) || w.Adjustments[i+1].For != a.For || len(text) > sheetBytes {
+			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, billtext.EndSheet(text))
+			text = text[:0]
+		}
+	}
+	if plan.lines > 0 {
+		t.pieces = append(t.pieces, plan)
+	}
+}
+
+// appendClosed is AppendLine for a row that is committed.
+func appendClosed(sheet []byte, row *billing.Line, firstPiece int32) []byte {
+	var digits [12]byte
+	return billtext.AppendLine(sheet, row, strconv.AppendInt(digits[:0], int64(firstPiece), 10))
+}
+
+// insert adds the tables to a transaction. Any pages must have been staged.
+func (t *billTables) insert(ctx context.Context, db *DB, tx *transaction) error {
+	if err := t.staging.commit(ctx, tx); err != nil {
+		return err
+	}
+	batches := table{name: "line_batches"}
+	for _, plan := range t.pieces {
+		batches.add(int64(plan.start), plan.commitNumber, plan.batch)
+	}
+	return db.insert(ctx, tx, &t.directory.rows, &t.windows, &t.sheets, &t.adjustments, &t.parts, &t.unresolved, &batches, pieceTable(t.pieces))
+}

@@ -1,0 +1,223 @@
+package billdb
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// One PostgreSQL session takes data on one core. So a commit's pages are staged: several sessions write them before its
+// transaction begins, and none waits for a sync, since the commit's own covers all that is before it in the server's log. Each try has
+// a random batch number, and nobody sees a batch until the commit adds it to table line_batches.
+const (
+	stageSessions = 8
+	// linesPerSession is how many rows and lines are worth a further session.
+	linesPerSession = 8 << 10
+)
+
+// errUnstaged has a commit tried again.
+var errUnstaged = errors.New("it lacks pages that were just written for a window, as after a failover")
+
+// staging is one try at writing the pages of some windows.
+type staging struct {
+	db      *DB
+	batch   int64
+	sheets  []stagedSheet
+	starts  []int64 // of their windows
+	batches table   // line_batches
+	lines   int     // about how many rows and lines they have
+	pages   atomic.Int64
+}
+
+// stagedSheet is the rows of one sheet, or as many adjustments.
+type stagedSheet struct {
+	window *core.Window
+	number int64 // as in table bill_pages
+	count  int
+	row    func(i int) *billing.Line
+}
+
+func (db *DB) newStaging() *staging {
+	return &staging{db: db, batch: rand.Int64(), batches: table{name: "line_batches"}}
+}
+
+// isEmpty is true of nil too, which SQLite has.
+func (s *staging) isEmpty() bool { return s == nil || len(s.sheets) == 0 }
+
+// add plans the pages of a window, whose rows have been dealt. It gives the two tables of sheets their rows.
+func (s *staging) add(w *core.Window, rows dealt, t *billTables) {
+	start, first := int64(w.Start), len(s.sheets)
+	for number := range rows.ends {
+		if own := rows.onSheet(number); len(own) > 0 {
+			s.sheets = append(s.sheets, stagedSheet{w, int64(number), len(own), func(i int) *billing.Line { return &w.Lines[own[i]] }})
+			t.sheets.add(start, int64(number), t.commitNumber, int64(w.End), "")
+		}
+	}
+	for rest, number := w.Adjustments, int64(0); len(rest) > 0; number++ {
+		own := rest[:min(len(rest), pagedTenants)]
+		if end := slices.IndexFunc(own, func(a billing.Adjustment) bool { return a.For != own[0].For }); end >= 0 {
+			own = own[:end]
+		}
+		s.sheets = append(s.sheets, stagedSheet{w, -1 - number, len(own), func(i int) *billing.Line { return &own[i].Line }})
+		t.adjustments.add(start, int64(own[0].For), number, t.commitNumber, "")
+		rest = rest[len(own):]
+	}
+	if len(s.sheets) > first {
+		s.starts, s.lines = append(s.starts, start), s.lines+w.Weight()+len(w.Adjustments)
+		s.batches.add(start, t.commitNumber, s.batch)
+	}
+}
+
+// write stages the pages. Each session takes the next sheet when it is ready for one.
+func (s *staging) write(ctx context.Context) error {
+	if s.isEmpty() {
+		return nil
+	}
+	var taken atomic.Int64
+	next := func() *stagedSheet {
+		if i := int(taken.Add(1)) - 1; i < len(s.sheets) {
+			return &s.sheets[i]
+		}
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(1+s.lines/linesPerSession, stageSessions, len(s.sheets)) {
+		group.Go(func() error { return s.copySheets(ctx, next) })
+	}
+	return group.Wait()
+}
+
+// copySheets makes one round trip. The server stores the first pages while the later ones are encoded.
+func (s *staging) copySheets(ctx context.Context, next func() *stagedSheet) error {
+	const copyPages = "SET LOCAL synchronous_commit = off; COPY bill_pages FROM STDIN (FORMAT binary)"
+	conn, err := s.db.sql.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	from, to := io.Pipe()
+	encoded := make(chan error, 1)
+	go func() {
+		err := (&pageWriter{staging: s, to: to}).writeAll(next)
+		_ = to.CloseWithError(err)
+		encoded <- err
+	}()
+	err = withDriver(conn, func(conn *pgx.Conn) error {
+		_, err := conn.PgConn().CopyFrom(ctx, from, copyPages)
+		return err
+	})
+	_ = from.Close()
+	if failure := <-encoded; !errors.Is(failure, io.ErrClosedPipe) {
+		return cmp.Or(failure, err) // the driver reports only the server's answer to a failure
+	}
+	return err
+}
+
+// commit makes the pages a part of a transaction. It also deletes those that failed tries have left of the same windows.
+func (s *staging) commit(ctx context.Context, tx *transaction) error {
+	const (
+		inWindows = " FROM bill_pages AS p WHERE window_start = ANY (CAST($1 AS BIGINT[])) AND "
+		unclaimed = " AND NOT EXISTS (SELECT 1 FROM line_batches AS b WHERE b.window_start = p.window_start AND b.batch = p.batch)"
+	)
+	if s.isEmpty() {
+		return nil
+	}
+	starts := jsonText(s.starts)
+	starts = "{" + starts[1:len(starts)-1] + "}"
+	tx.count("bill_pages", s.pages.Load())
+	return errors.Join(
+		tx.require(ctx, int(s.pages.Load()), errUnstaged, "SELECT 1"+inWindows+"batch = $2", starts, s.batch),
+		tx.send(ctx, "DELETE"+inWindows+"batch < $2"+unclaimed, starts, s.batch), // two ranges of the index, which skip this batch
+		tx.send(ctx, "DELETE"+inWindows+"batch > $2"+unclaimed, starts, s.batch),
+		s.db.insert(ctx, tx, &s.batches))
+}
+
+// drop deletes the pages, unless a commit has them. No transaction that might still claim them may be under way.
+func (s *staging) drop(ctx context.Context) {
+	const unclaimed = `DELETE FROM bill_pages WHERE window_start = ANY ($1) AND batch = $2
+		AND NOT EXISTS (SELECT 1 FROM line_batches WHERE window_start = ANY ($1) AND batch = $2)`
+	if !s.isEmpty() {
+		_, _ = s.db.sql.ExecContext(ctx, unclaimed, s.starts, s.batch) // if this fails, they only take room
+	}
+}
+
+// pageWriter encodes sheets as rows of table bill_pages, in the binary format of COPY.
+type pageWriter struct {
+	*staging
+	to          io.Writer
+	rows, lines billtext.PageEncoder
+	out         []byte
+}
+
+func (w *pageWriter) writeAll(next func() *stagedSheet) error {
+	const signature, flagsAndExtension, trailer = "PGCOPY\n\xff\r\n\x00", "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
+	w.out = append(w.out, signature+flagsAndExtension...)
+	for sheet := next(); sheet != nil; sheet = next() {
+		if err := w.writeSheet(sheet); err != nil {
+			return err
+		}
+	}
+	_, err := w.to.Write(append(w.out, trailer...))
+	return err
+}
+
+// writeSheet shares out the lines as lines.go describes.
+func (w *pageWriter) writeSheet(sheet *stagedSheet) (err error) {
+	w.rows.Unit = int64(sheet.window.End - sheet.window.Start)
+	w.lines.Unit = w.rows.Unit
+	page := 1
+	endPiece := func() {
+		if w.lines.Len() > 0 && err == nil {
+			err = w.writePage(sheet, page, &w.lines)
+			page++
+		}
+	}
+	for i := 0; i < sheet.count && err == nil; i++ {
+		row := sheet.row(i)
+		count := row.Lines.Len()
+		if w.lines.Len()+count > LinesPerPart {
+			endPiece()
+		}
+		w.rows.AddRow(row, page*min(count, 1))
+		for part := 0; part*LinesPerPart < count && err == nil; part++ {
+			if err = w.lines.AddLines(row, part); count > LinesPerPart {
+				endPiece()
+			}
+		}
+	}
+	if endPiece(); err != nil {
+		return err
+	}
+	return w.writePage(sheet, 0, &w.rows)
+}
+
+func (w *pageWriter) writePage(sheet *stagedSheet, page int, encoder *billtext.PageEncoder) (err error) {
+	const columns, enough = 5, 60 << 10
+	be := binary.BigEndian
+	out := be.AppendUint16(w.out, columns)
+	out = be.AppendUint64(be.AppendUint32(out, 8), uint64(sheet.window.Start))
+	out = be.AppendUint64(be.AppendUint32(out, 8), uint64(w.batch))
+	out = be.AppendUint32(be.AppendUint32(out, 4), uint32(sheet.number))
+	out = be.AppendUint32(be.AppendUint32(out, 4), uint32(page))
+	at := len(out)
+	w.out = encoder.End(be.AppendUint32(out, 0))
+	be.PutUint32(w.out[at:], uint32(len(w.out)-at-4))
+	w.pages.Add(1)
+	if len(w.out) >= enough {
+		_, err = w.to.Write(w.out)
+		w.out = w.out[:0]
+	}
+	return err
+}
