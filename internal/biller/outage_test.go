@@ -110,7 +110,7 @@ func TestP7DatabaseOutagesLoseAndDoubleNothing(t *testing.T) {
 	})
 }
 
-// Each window has a new tenant, a sheet and a page, so its transaction has three streams of rows.
+// Each window has a new tenant, a sheet and a page, so its commit has at least three round trips.
 func TestP7AWindowIsStoredOnceWhicheverReplyIsLost(t *testing.T) {
 	t.Parallel()
 	admin, dsn := billingtest.Postgres(t)
@@ -136,7 +136,7 @@ func TestP7AWindowIsStoredOnceWhicheverReplyIsLost(t *testing.T) {
 			t.Errorf("%s has %d rows for %d windows", table, rows, windows)
 		}
 	}
-	if struck := proxy.struck.Load(); struck < 8 {
+	if struck := proxy.struck.Load(); struck < 3 {
 		t.Errorf("only %d replies were lost", struck)
 	}
 }

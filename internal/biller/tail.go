@@ -75,7 +75,7 @@ func (t *tail) add(batches []billing.Batch) {
 	defer t.mu.Unlock()
 	for i := range batches {
 		if n := len(t.pages); n == t.spooled || len(t.pages[n-1].content) >= tailPageBytes {
-			t.pages = append(t.pages, tailPage{})
+			t.pages = append(t.pages, tailPage{content: make([]byte, 0, tailPageBytes+tailPageBytes/4)})
 		}
 		page := &t.pages[len(t.pages)-1]
 		had := len(page.content)

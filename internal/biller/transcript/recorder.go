@@ -42,6 +42,17 @@ type heldPage struct {
 	latest  event.Time
 }
 
+// room is for the content of a page, with the usual last batch. A busy biller fills a hundred a second.
+type room [PageBytes + PageBytes/8]byte
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+func release(content []byte) {
+	if cap(content) == len(room{}) {
+		rooms.Put((*room)(content[:cap(content)]))
+	}
+}
+
 // NewRecorder returns one that will be given every event from a time on, and holds at most so many bytes.
 // No other Recorder of the database may have its id.
 func NewRecorder(id int64, from event.Time, maxBytes int) *Recorder {
@@ -80,7 +91,7 @@ func (r *Recorder) hold(batches []billing.Batch) (all bool) {
 	}
 	for _, b := range encoded {
 		if n := len(r.held); n == 0 || len(r.held[n-1].content) >= PageBytes {
-			r.held = append(r.held, heldPage{})
+			r.held = append(r.held, heldPage{content: rooms.Get().(*room)[:0]})
 		}
 		page := &r.held[len(r.held)-1]
 		had := len(page.content)
@@ -134,6 +145,7 @@ func (r *Recorder) skipTo(t event.Time) {
 	r.files = filesSince(r.files, t)
 	for len(r.files) == 0 && len(r.held) > 0 && r.held[0].latest < t {
 		r.bytes -= len(r.held[0].content)
+		release(r.held[0].content)
 		r.held = slices.Delete(r.held, 0, 1)
 	}
 }
@@ -208,6 +220,7 @@ func (r *Recorder) take(newFile func() int64) (pages []history.Page) {
 func pack(pages []history.Page) []history.Page {
 	for i, page := range pages {
 		pages[i] = history.NewPage(page.File, page.Last, page.Last, page.Data)
+		release(page.Data)
 	}
 	return pages
 }
