@@ -956,6 +956,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3017](bug-3017-a-topics-error-was-ignored.md) | delivery | closed | an error in a Kafka topic's settings was ignored | `TestATopicWhoseSettingsDrawAnErrorGetsNoRows` |
 | [3018](bug-3018-six-untruths-on-the-pages.md) | operating | closed | six untruths on the status and fleet pages |  |
 | [3024](bug-3024-wide-rows-took-gigabytes.md) | biller | closed | `deliver` took gigabytes for wide rows | `TestAPageOfLinesWithManyMetersEndsEarly` |
+| [3025](bug-3025-a-commit-took-22-round-trips.md) | biller | closed | a commit took 22 round trips | `TestBug3025ACommitTakesFewRoundTrips` |
 | [3026](bug-3026-a-close-waited-for-a-whole-checkpoint.md) | biller | closed | a close waited for a whole checkpoint | `TestBug3026TheTranscriptGoesOutDuringACheckpoint` |
 | [3028](bug-3028-the-race-detector-held-up-a-reader.md) | readers | closed | a reader's test ran out of time under the race detector | `TestP3AFaultyReplicaCostsAReaderFarBehindOnlyTime` |
 | [3120](bug-3120-a-client-names-a-sandbox-that-its-history-ends.md) | trackers | closed | a client named a sandbox that its own history ended |  |

@@ -1,24 +1,34 @@
 package billdb
 
 import (
+	"database/sql"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// BenchmarkMonth reads a database of 20,000 tenants and 745 hours, which takes a minute and 1.3 GB to make.
+var (
+	monthTenants = flag.Int("tenants", 20_000, "in BenchmarkMonth")
+	monthHours   = flag.Int("hours", 745, "in BenchmarkMonth")
+)
+
+// BenchmarkMonth reads a database of 20,000 tenants and 745 hours, which takes up to a minute and 1.3 GB to make.
 func BenchmarkMonth(b *testing.B) {
 	for name, dsn := range map[string]func(testing.TB) string{
 		"sqlite":   func(b testing.TB) string { return b.TempDir() + "/bills.db" },
 		"postgres": func(b testing.TB) string { _, url := billingtest.Postgres(b); return url },
 	} {
 		b.Run(name, func(b *testing.B) {
-			const tenants, hours = 20_000, 745
+			tenants, hours := *monthTenants, *monthHours
 			db, lines := openNew(b, dsn(b)), make([]billing.Line, tenants)
 			s := load(b, db)
 			for n := range hours {
@@ -56,12 +66,45 @@ func BenchmarkMonth(b *testing.B) {
 				return n
 			})
 			count("tenant-sql", hours, func() int { return view("tenant = $1", tenant()) })
-			count("tenant-range-sql", 720, func() int {
+			count("tenant-range-sql", min(hours, 720), func() int {
 				return view("tenant = $1 AND window_start >= $2 AND window_start < $3", tenant(), start, start+30*day)
 			})
+			if db.dialect == postgres {
+				count("month", hours*tenants, func() int { return sumPages(b, db, (tenants+pagedTenants-1)/pagedTenants) })
+			}
 			count("window-sql", tenants, func() int { return view("window_start = $1", start+day) })
 			count("day-sql", 24*tenants, func() int { return view("window_start >= $1 AND window_start < $2", start, start+day) })
 			count("month-sql", hours*tenants, func() int { return view("events >= 0") })
 		})
 	}
+}
+
+// sumPages adds up each tenant's rows, a sheet at a time on eight sessions, and returns how many there were.
+func sumPages(b *testing.B, db *DB, sheets int) int {
+	query := "SELECT " + db.storedSheet(schemaVersion, "sheets") + " FROM sheets AS s WHERE sheet = $1"
+	var count atomic.Int64
+	testkit.Check(b, spread.Tasks(8, sheets, func(_, sheet int) error {
+		var row billing.Line
+		sums := map[string]*billing.Usage{}
+		_, err := all(b.Context(), db.sql, query, []any{sheet}, func(rows *sql.Rows) (data sql.RawBytes, err error) {
+			testkit.OK(rows.Scan(&data))
+			page := testkit.Must(billtext.ParsePage(data))
+			for i, tenant := range page.Tenants {
+				testkit.Must(page.Row(i, &row))
+				sum := sums[tenant]
+				if sum == nil {
+					sum = new(billing.Usage)
+					sums[tenant] = sum
+				}
+				sum.Events += row.Events
+				sum.Running.Add(row.Running)
+				sum.Sized[0].Add(row.Sized[0])
+				sum.Sized[1].Add(row.Sized[1])
+			}
+			count.Add(int64(len(page.Tenants)))
+			return nil, nil
+		})
+		return err
+	}))
+	return int(count.Load())
 }

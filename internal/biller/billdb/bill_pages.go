@@ -39,16 +39,23 @@ func pagedSheet(table string) string {
 // hasPages reports whether a database of some format may have bills as pages.
 func (d *dialect) hasPages(format int) bool { return d == postgres && format >= witnessedVersion }
 
-// storedSheet is an expression for a function of what a sheet `s` is stored as: a page, or else JSON.
-// It is NULL if the page is missing.
-func (d *dialect) storedSheet(format int, table, function string) string {
-	switch {
-	case !d.hasPages(format):
-		return function + "(s.lines)"
-	case function == "":
-		return fmt.Sprintf("CASE s.lines WHEN '' THEN (SELECT data %s) ELSE convert_to(s.lines, 'UTF8') END", pageOfSheet(table))
+// storedSheet is an expression for what a sheet `s` is stored as: a page, or else JSON. It is NULL if the page is missing.
+func (d *dialect) storedSheet(format int, table string) string {
+	if !d.hasPages(format) {
+		return "s.lines"
 	}
-	return fmt.Sprintf("CASE s.lines WHEN '' THEN (SELECT %[1]s(data) %s) ELSE %[1]s(s.lines) END", function, pageOfSheet(table))
+	return "CASE s.lines WHEN '' THEN (SELECT data " + pageOfSheet(table) + ") ELSE convert_to(s.lines, 'UTF8') END"
+}
+
+// jsonPerPage is about how many times longer a page's rows are as JSON.
+const jsonPerPage = 3
+
+// sheetSize is an expression for Sheet.Size, of a row `s` of table sheets. It reads no text.
+func (d *dialect) sheetSize(format int) string {
+	if !d.hasPages(format) {
+		return "octet_length(s.lines)"
+	}
+	return fmt.Sprintf("CASE s.lines WHEN '' THEN coalesce((SELECT %d * octet_length(data) %s), 0) ELSE octet_length(s.lines) END", jsonPerPage, pageOfSheet("sheets"))
 }
 
 func pageOfSheet(table string) string {

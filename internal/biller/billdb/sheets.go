@@ -93,7 +93,7 @@ func (s sheetQuery) sheets(ctx context.Context, read reading, from, to event.Tim
 	}
 	query := fmt.Sprintf(`SELECT window_start, %[1]s, %s, %s %[4]s
 		AND window_start <= coalesce((SELECT window_start %[4]s ORDER BY window_start LIMIT 1 OFFSET %d), $2) ORDER BY window_start, %[1]s`,
-		s.other, numbers, s.storedSheet(s.format, s.table, ""), where, together-1)
+		s.other, numbers, s.storedSheet(s.format, s.table), where, together-1)
 	return batches(func() (joined []sheet, err error) {
 		err = read(func(q querier) error {
 			for part, err := range each(ctx, q, query, between(from, to), s.scan) {

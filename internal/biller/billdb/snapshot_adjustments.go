@@ -25,7 +25,7 @@ func (s *Snapshot) Adjustments(ctx context.Context, parts []RowPart) (map[*billi
 	if len(rows) == 0 || s.released() {
 		return nil, Pieces{}, nil
 	}
-	query := `SELECT commit_number, window_start, for_window_start, -1 - sheet, ` + s.stored("adjustment_sheets", "") + ` FROM adjustment_sheets AS s
+	query := `SELECT commit_number, window_start, for_window_start, -1 - sheet, ` + s.dialect.storedSheet(int(s.Format), "adjustment_sheets") + ` FROM adjustment_sheets AS s
 		WHERE window_start BETWEEN $1 AND $2 ORDER BY window_start, for_window_start`
 	byRow := map[*billing.Row][]Adjustment{}
 	var stored pieceRange

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -31,8 +32,13 @@ type Sheet struct {
 	released bool
 }
 
-// Size returns the length of what is stored.
-func (s *Sheet) Size() int { return len(s.text) }
+// Size returns about the length of the sheet as JSON, by which a reader limits its memory.
+func (s *Sheet) Size() int {
+	if billtext.IsPage(s.text) {
+		return jsonPerPage * len(s.text)
+	}
+	return len(s.text)
+}
 
 // Hash returns a hash of what is stored.
 func (s *Sheet) Hash() int64 { return int64(xxh3.Hash(s.text)) }
@@ -54,10 +60,6 @@ func (s *Snapshot) sheets() string {
 		return "(SELECT window_start, first_line AS sheet, window_end AS commit_number, window_end, lines FROM sheets) AS s"
 	}
 	return "sheets AS s"
-}
-
-func (s *Snapshot) stored(table, function string) string {
-	return s.dialect.storedSheet(int(s.Format), table, function)
 }
 
 // Portion limits a read of sheets. The sheet that passes Bytes is the last.
@@ -91,9 +93,10 @@ func (s *Snapshot) SheetsAfter(ctx context.Context, commit int64, most Portion) 
 // readSheets takes a condition with an order, whose parameters begin at $3. The database adds up the
 // sheets' sizes before it reads their text, since a sheet may have one row or many thousands.
 func (s *Snapshot) readSheets(ctx context.Context, most Portion, choice string, args ...any) ([]Sheet, error) {
-	query := `SELECT c, w, n, window_end, ` + s.stored("sheets", "") + ` FROM (
+	query := `SELECT c, w, n, window_end, ` + s.dialect.storedSheet(int(s.Format), "sheets") + ` FROM (
 			SELECT c, w, n, sum(size) OVER (ORDER BY c, w, n) - size AS earlier FROM (
-				SELECT commit_number AS c, window_start AS w, sheet AS n, coalesce(` + s.stored("sheets", "octet_length") + `, 0) AS size FROM ` + s.sheets() + ` WHERE ` + choice + ` LIMIT $1
+				SELECT commit_number AS c, window_start AS w, sheet AS n, ` + s.dialect.sheetSize(int(s.Format)) + ` AS size
+				FROM ` + s.sheets() + ` WHERE ` + choice + ` LIMIT $1
 			) AS sized
 		) AS chosen CROSS JOIN ` + s.sheets() + ` WHERE earlier < $2 AND window_start = w AND sheet = n AND commit_number = c`
 	args = append([]any{int64(most.Sheets), int64(most.Bytes)}, args...)
