@@ -65,18 +65,27 @@ type billerRun struct {
 	replays []*replay // one for each life
 	stop    func()
 	parts   *atomic.Int64 // counts their commits; nil unless it closes by tenant
+	// configure, if set, amends each biller's settings. With standby, two billers run at once.
+	configure func(*biller.Config)
+	standby   bool
 
 	mu     sync.Mutex
 	closed event.Time
 	early  []closedPart
 }
 
-func (b *billerRun) start() {
+func (b *billerRun) start() { b.stop = b.run() }
+
+// run starts one biller, and returns what stops it.
+func (b *billerRun) run() (stop func()) {
 	dial := func(context.Context, string) (net.Conn, error) { return b.cell.Load().dial() }
 	cell := testkit.Must(client.Open(client.Options{Replicas: []string{replayAddr}, Dial: dial, Decoders: 1}))
 	config := biller.Config{Cells: []*client.Client{cell}, DB: b.db, Memory: 64 << 20, OnClosed: b.onClosed}
 	if b.parts != nil {
 		config.ByTenant, config.OnClosedEarly = true, b.onClosedEarly
+	}
+	if b.configure != nil {
+		b.configure(&config)
 	}
 	if *story {
 		config.Log = slog.New(slog.NewTextHandler(os.Stdout, nil))
@@ -88,7 +97,7 @@ func (b *billerRun) start() {
 			b.t.Errorf("the biller stopped: %v", err)
 		}
 	})
-	b.stop = func() {
+	return func() {
 		cancel()
 		running.Wait()
 		_ = cell.Close()
@@ -111,6 +120,7 @@ func (b *billerRun) follow() {
 		b.saw(cell.Cursor{Life: h.id.Life, Index: h.last() + 1})
 	}
 	began := time.Now()
+	var stopStandby func()
 	for _, s := range b.billing.sightings {
 		time.Sleep(s.at - time.Since(began))
 		if serving := b.cell.Load(); serving != nil && serving.life.id.Life == s.Life {
@@ -123,7 +133,9 @@ func (b *billerRun) follow() {
 		} else if b.oneIn(15) {
 			time.Sleep(b.upTo(100 * ms))
 			b.stop()
-			b.stop = nil
+			b.stop, stopStandby = stopStandby, nil
+		} else if b.standby && stopStandby == nil {
+			stopStandby = b.run()
 		}
 	}
 	if b.stop == nil {
@@ -131,6 +143,9 @@ func (b *billerRun) follow() {
 	}
 	time.Sleep(patience)
 	b.stop()
+	if stopStandby != nil {
+		stopStandby()
+	}
 	b.cell.Load().stop()
 }
 

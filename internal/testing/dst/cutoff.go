@@ -11,8 +11,8 @@ import (
 
 // cutting is what a run keeps if its biller closes at the cutoff. Its other readers go by the watermark.
 type cutting struct {
-	// unwellAt is nil unless the storms strike no host. It then has when each host was last down, or on a link that can go
-	// for seconds without a message. Only such a host may be passed, and only for a window that it could have missed.
+	// unwellAt is nil unless the storms strike no host. It then has when each host was last down, recovering from a full journal,
+	// or on a link that can go for seconds without a message. Only such a host may be passed, from about then.
 	unwellAt map[string]event.Time
 	// seen is the highest cutoff that the reader has been given.
 	seen event.Time
@@ -63,7 +63,7 @@ func RunWithHealthyHosts(seed uint64, story io.Writer) Result {
 	w.cutting = &cutting{unwellAt: map[string]event.Time{}}
 	w.often(ms, func() {
 		for _, h := range w.present() {
-			if h.process == nil || w.loss > 0.1 || w.blockTime > 0 {
+			if h.process == nil || h.journal.AwaitsRetries(h.clock()) || w.loss > 0.1 || w.blockTime > 0 {
 				w.cutting.unwellAt[h.id.name] = w.trueTime()
 			}
 		}

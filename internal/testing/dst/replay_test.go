@@ -31,6 +31,9 @@ type replay struct {
 	closed  chan struct{}
 	once    sync.Once
 	stop    func()
+
+	mu        sync.Mutex
+	databases []cell.Database
 }
 
 func serveReplay(life *history, applied uint64) *replay {
@@ -42,7 +45,10 @@ func serveReplay(life *history, applied uint64) *replay {
 		httpapi.Reply(w, cell.Status{Cell: "east", CellID: life.id.Cell, Replica: replayAddr, Role: cell.Leader, ReplicaLevel: cell.HighestLevel, WindowSeconds: 1, Replicas: []string{replayAddr}})
 	})
 	mux.HandleFunc("POST /v1/names", r.names)
-	mux.HandleFunc("POST /v1/databases", func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, cell.Testimony{}) })
+	mux.HandleFunc("POST /v1/databases", r.witness)
+	mux.HandleFunc("GET /v1/watermark", func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.Reply(w, cell.Watermark{Watermark: r.watermark(), Cutoff: life.entries[r.Applied()].cutoff})
+	})
 	mux.HandleFunc("PUT /v1/readers/{name}", func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, struct{}{}) })
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
