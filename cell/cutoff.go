@@ -21,7 +21,8 @@ type Cut struct {
 	Late event.Tally `json:"late,omitzero"`
 	// CompleteThrough is the watermark, or End if that is earlier. Every event before it is due in this window or an earlier one.
 	CompleteThrough event.Time `json:"complete_through"`
-	// Passed lists, by host and epoch, the producers whose bounds were before End.
+	// Passed lists, by host and epoch, the producers whose bounds were before End. Only they, and epochs that enrol after
+	// the cut, can land more events of the window.
 	Passed []Passed `json:"passed,omitempty"`
 	// Losses and Drops are those so far that overlap the window.
 	Losses []Loss `json:"losses"`

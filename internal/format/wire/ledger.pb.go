@@ -225,6 +225,7 @@ type LedgerMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Time          int64                  `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	Unsealed      int64                  `protobuf:"fixed64,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"` // the start of the oldest unsealed window, if the cutoff was ahead of the watermark
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +270,13 @@ func (x *LedgerMark) GetIndex() uint64 {
 func (x *LedgerMark) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *LedgerMark) GetUnsealed() int64 {
+	if x != nil {
+		return x.Unsealed
 	}
 	return 0
 }
@@ -526,11 +534,12 @@ const file_ledger_proto_rawDesc = "" +
 	"unprefixed\x183 \x01(\bR\n" +
 	"unprefixed\x12\x16\n" +
 	"\x06cutoff\x184 \x01(\x10R\x06cutoff\x12$\n" +
-	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"6\n" +
+	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"R\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04time\"\x8f\x02\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x1a\n" +
+	"\bunsealed\x18\x03 \x01(\x10R\bunsealed\"\x8f\x02\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +

@@ -28,7 +28,9 @@ type cutter struct {
 	chosenAt time.Duration
 	// heardAt is when the leader last heard any host, and deafUntil when it last did so after deafAfter.
 	heardAt, deafUntil time.Duration
-	tether             flow.Tether
+	// jammed says that the store lacks room, which only the next cut can free.
+	jammed bool
+	tether flow.Tether
 }
 
 func (c *cutter) hear(now clock.Now) {
@@ -71,6 +73,7 @@ func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	if limit <= from || t.clocks.Verdict().Unproven || t.cellClock.Sub(t.head.Watermark()) < passAfter {
 		return event.Unset
 	}
+	t.cutter.jammed = t.room != ample && t.head.AwaitsCut(c.cfg.Retain, window)
 	to, passed := c.lowestAwaited(now)
 	if to == event.MaxTime { // no host vouches for the time
 		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag)
@@ -115,7 +118,7 @@ func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 	switch h := v.Explain(s.applied); {
 	case h.Reason == cell.Healthy:
 		return awaited
-	case t.head.Passes(p):
+	case t.head.Passes(p), t.cutter.jammed && c.heldBack(s):
 		return away
 	case t.drops.watch.Excused(now.Boot):
 		return awaited

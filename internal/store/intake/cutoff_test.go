@@ -273,3 +273,45 @@ func TestAPassedHostsBacklogWaitsForTheBillerAndOtherBacklogsDoNot(t *testing.T)
 	r.keepUp(100*time.Millisecond, here)
 	away.wantLanded(batches * each)
 }
+
+// billerAt registers a biller that closes at the cutoff, and has closed every window that is cut.
+func (r *rig) billerAt(index uint64) {
+	closed := r.follower.applied.Cutoff().Window(r.id.Window)
+	r.tell(cell.Database{Owner: "db", ID: "a", ClosedThrough: closed, CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
+	r.check(r.ask(func(done func(error), now clock.Now) {
+		r.leader.Register(Registration{Name: "tally", Owner: "db", Cursor: cell.Cursor{Index: index}}, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
+	}))
+}
+
+func TestRetentionKeepsTheWindowsWhoseLateEventsABillerHasYetToBill(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	here, away := hosts[0], hosts[1]
+	r.keepUp(20*time.Second, hosts...)
+	first := r.index + 1
+	here.send(r.now.Wall, r.now.Wall)
+	r.keepUp(30*time.Second, here)
+	r.billerAt(r.index)
+	r.keepUp(2*time.Second, here, r.connect(away.again()))
+	l := r.follower.applied
+	if keep := l.Keep(0); keep > first || keep < first/3 || l.KeepWithoutReaders(0) <= first {
+		t.Fatalf("the sealed windows begin at entry %d, and retention keeps those from %d", first, keep)
+	}
+	r.keepUp(2*time.Second, here, r.connect(away.again()))
+	proven := r.index - 10
+	if r.billerAt(proven); l.Keep(0) != proven {
+		t.Fatalf("the biller has billed all up to entry %d, and retention keeps those from %d", proven, l.Keep(0))
+	}
+}
+
+func TestAFullStoreThatOnlyACloseCanFreePassesTheHostsThatWaitForRoom(t *testing.T) {
+	r, hosts := newCutoffRig(t, 1)
+	r.leader.cfg.Retain = time.Second
+	r.keepUp(3*time.Second, hosts...)
+	r.space = 0
+	hosts[0].send(r.now.Wall, r.now.Wall)
+	r.keepUp(5*time.Second, hosts...)
+	r.wantPassed()
+	r.billerAt(1)
+	r.keepUp(2*time.Second, hosts...)
+	r.wantPassed(hosts[0])
+}

@@ -3,8 +3,10 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -17,8 +19,23 @@ func (l *Ledger) Databases() []*wire.Database { return l.databases }
 
 // BilledAtCutoff reports whether some database last said that it closes windows at the cutoff.
 func (l *Ledger) BilledAtCutoff() bool {
-	return slices.ContainsFunc(l.databases, func(d *wire.Database) bool { return len(d.CloseAt) > 0 && d.CloseAt[len(d.CloseAt)-1].Cutoff })
+	return slices.ContainsFunc(l.databases, atCutoff)
 }
+
+// AwaitsCut reports whether such a database has closed every window that has been cut, and retention waits for a reader.
+// Only the next cut may then free any room.
+func (l *Ledger) AwaitsCut(retain, window time.Duration) bool {
+	caughtUp := func(d *wire.Database) bool {
+		return atCutoff(d) && event.Time(d.ClosedThrough) >= l.Cutoff().Window(window)
+	}
+	return slices.ContainsFunc(l.databases, caughtUp) && l.Keep(retain) < l.KeepWithoutReaders(retain)
+}
+
+func (l *Ledger) closesAtCutoff(owner string) bool {
+	return slices.ContainsFunc(l.databases, func(d *wire.Database) bool { return d.Owner == owner && atCutoff(d) })
+}
+
+func atCutoff(d *wire.Database) bool { return len(d.CloseAt) > 0 && d.CloseAt[len(d.CloseAt)-1].Cutoff }
 
 // Unprefixed is as in cell.Testimony.
 func (l *Ledger) Unprefixed() bool { return l.unprefixed }

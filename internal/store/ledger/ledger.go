@@ -162,7 +162,7 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 	}
 	before := l.watermark
 	l.clock = max(l.clock, event.Time(e.CellClock))
-	l.mark(index)
+	l.mark(index, window)
 	switch {
 	case l.unconfirmed:
 	case len(l.minimum) > 0:
