@@ -2,11 +2,15 @@ package entry
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -52,6 +56,29 @@ func FuzzParse(f *testing.F) {
 		}
 		if want.Batches = nil; !proto.Equal(&got.Entry, &want) {
 			t.Fatalf("got %v, want %v", &got.Entry, &want)
+		}
+	})
+}
+
+// No entry makes a reader list windows without end, or out of order.
+func FuzzCuts(f *testing.F) {
+	const second = 1e6
+	f.Add(marshal(f, &wire.Entry{
+		Version: wire.EntryVersion, Watermark: second, CutoffBefore: 2 * second, Cutoff: 9 * second, Late: true,
+		Cuts:   &wire.Cuts{Landed: []*wire.Window{{Start: 3 * second, Events: 1}}, Late: &wire.Window{Events: 2}, Passed: []*wire.Passed{{Host: "a", Bound: second}}},
+		Resent: []*wire.Naming{{Host: "a", Runs: []*wire.Span{{Run: 1, After: 4}}}},
+	}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var e Entry
+		if e.Parse(data) != nil || len(e.Losses)+len(e.Cuts.GetLosses()) > 0 { // a loss lists every window that it spans
+			return
+		}
+		if _, err := e.ResentRuns(); err == nil && e.Late && !MarksBatches(data) {
+			t.Fatalf("%v has no mark", &e.Entry)
+		}
+		cuts := e.AppendCuts(nil, time.Second, cell.Cursor{})
+		if len(cuts) > MostCuts+len(data) || !slices.IsSortedFunc(cuts, func(a, b cell.Cut) int { return cmp.Compare(a.Start, b.Start) }) {
+			t.Fatalf("%v has the cuts %+v", &e.Entry, cuts)
 		}
 	})
 }

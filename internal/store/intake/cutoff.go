@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -19,8 +20,8 @@ const (
 	stragglersOneIn = 4
 	// A leader that has heard no host at all for deafAfter may be the one that is cut off.
 	deafAfter = 1500 * time.Millisecond
-	// Choosing looks at every producer. Unless a window waits to be cut, it is done only this often.
-	chooseEvery = 100 * time.Millisecond
+	// Choosing looks at every producer, so it is done only this often, or that often while a window waits to be cut.
+	chooseEvery, cutEvery = 100 * time.Millisecond, 20 * time.Millisecond
 )
 
 // cutter is what a leader keeps for the cutoff.
@@ -61,7 +62,7 @@ const (
 func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
 	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), t.cellClock)
-	if limit.Window(window) <= from && now.Boot-t.cutter.chosenAt < chooseEvery {
+	if since := now.Boot - t.cutter.chosenAt; since < cutEvery || since < chooseEvery && limit.Window(window) <= from {
 		return event.Unset
 	}
 	t.cutter.chosenAt = now.Boot
@@ -85,23 +86,37 @@ func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 }
 
 // lowestAwaited returns where the producers that may not be passed hold the cutoff, and whether any other is below that.
+// In an overloaded cell every producer is late, so it judges only those that would lower the result.
 func (c *Core) lowestAwaited(now clock.Now) (to event.Time, passed bool) {
 	t := c.term
-	lowest := [...]event.Time{awaited: event.MaxTime, straggling: event.MaxTime, away: event.MaxTime}
-	late, lateBefore := 0, t.cellClock.Add(-passAfter)
+	to, lowestPassed, lateBefore := event.MaxTime, event.MaxTime, t.cellClock.Add(-passAfter)
+	overloaded := sync.OnceValue(func() bool { return c.countStragglers(lateBefore) > max(len(t.head.Minimum())/stragglersOneIn, 1) })
 	for _, p := range t.head.Minimum() {
+		if p.Bound >= to {
+			continue
+		}
 		kind := awaited
 		if p.Bound <= lateBefore {
-			if kind = c.lapseOf(p, now); kind != away && t.connection(p.Producer, now) != nil {
-				late++
-			}
+			kind = c.lapseOf(p, now)
 		}
-		lowest[kind] = min(lowest[kind], p.Bound)
+		if kind == awaited || kind == straggling && overloaded() {
+			to = p.Bound
+		} else {
+			lowestPassed = min(lowestPassed, p.Bound)
+		}
 	}
-	if to = lowest[awaited]; late > max(len(t.head.Minimum())/stragglersOneIn, 1) {
-		to = min(to, lowest[straggling])
+	return to, lowestPassed < to
+}
+
+// countStragglers counts the connected producers that have not been passed, and whose bounds are no later than a time.
+func (c *Core) countStragglers(lateBefore event.Time) (n int) {
+	t := c.term
+	for _, p := range t.head.Minimum() {
+		if p.Bound <= lateBefore && !t.head.Passes(p) && t.absent[p.Producer] == nil {
+			n++
+		}
 	}
-	return to, min(lowest[straggling], lowest[away]) < to
+	return n
 }
 
 // lapseOf judges a producer of the head ledger whose bound is at least passAfter behind the clock.

@@ -315,3 +315,31 @@ func TestAFullStoreThatOnlyACloseCanFreePassesTheHostsThatWaitForRoom(t *testing
 	r.keepUp(2*time.Second, hosts...)
 	r.wantPassed(hosts[0])
 }
+
+func BenchmarkChoosingTheCutoff(b *testing.B) {
+	for name, prepare := range map[string]func(r *rig, hosts []*host){
+		"all late": func(r *rig, hosts []*host) {
+			for range 4 {
+				for _, h := range hosts {
+					h.up(&wire.Up{Report: &wire.Report{}})
+				}
+				r.run(time.Second)
+			}
+		},
+		"a third away": func(r *rig, hosts []*host) { r.keepUp(4*time.Second, hosts[len(hosts)/3:]...) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			r, hosts := newDropRig(b), make([]*host, 15_000)
+			for i := range hosts {
+				hosts[i] = r.dial(newHello(fmt.Sprint("h", i), "journal"))
+			}
+			r.settle()
+			r.keepUp(8*time.Second, hosts...)
+			prepare(r, hosts)
+			r.leader.term.cellClock = r.now.Wall.Add(time.Second)
+			for b.Loop() {
+				r.leader.lowestAwaited(r.now)
+			}
+		})
+	}
+}

@@ -34,6 +34,9 @@ type Row struct {
 	event.Event
 	At    cell.Cursor // just before it
 	Level int         // of the cell, when it landed
+	// These are set if the Log is Passing.
+	Due    event.Time
+	Resent bool
 }
 
 // Log is a committed log. Its exported fields may be read while nothing is being added.
@@ -48,6 +51,8 @@ type Log struct {
 	Held     []string
 	// Drift, if set, gives tenants and sandboxes new names after each so many entries, and has void entries be rare.
 	Drift int
+	// Passing, if set, gives entries a cutoff.
+	Passing bool
 
 	mu              sync.Mutex
 	raised, raising bool // the cell is at the highest level; no live entry has said so yet
@@ -58,6 +63,8 @@ type Log struct {
 	seqs            map[string]event.Seq
 	sums            map[string]event.Sum
 	open            map[event.Time]*wire.Window
+	cutoff          event.Time
+	late            *wire.Window
 	grown           chan struct{} // closed and replaced at each entry
 }
 
@@ -65,7 +72,7 @@ type Log struct {
 func NewLog(seed uint64, entries int) *Log {
 	l := &Log{
 		rand: rand.New(rand.NewPCG(seed, 0)), watermarks: []event.Time{event.Unset},
-		seqs: map[string]event.Seq{}, sums: map[string]event.Sum{}, open: map[event.Time]*wire.Window{}, grown: make(chan struct{}),
+		seqs: map[string]event.Seq{}, sums: map[string]event.Sum{}, open: map[event.Time]*wire.Window{}, late: new(wire.Window), grown: make(chan struct{}),
 	}
 	l.Grow(entries)
 	return l
@@ -159,6 +166,9 @@ func (l *Log) randomEntry(before event.Time) *wire.Entry {
 		e.Batches = append(e.Batches, l.randomLanding(floor, &at))
 	}
 	e.Added = added(l.Rows[earlier:])
+	if l.Passing {
+		l.pass(e, l.Rows[earlier:])
+	}
 	if l.rand.IntN(20) == 0 {
 		gone := event.Producer{Host: fmt.Sprint("h", l.rand.IntN(3)), Epoch: 9}
 		loss := cell.Loss{Producer: gone, LandedSeq: 4, From: floor, To: floor.Add(3 * Window), By: "ops", Reason: "fire"}
@@ -227,7 +237,7 @@ func (l *Log) randomLanding(floor event.Time, at *cell.Cursor) *wire.Landing {
 			w.Moved++
 		}
 		b.Add(&e)
-		l.Rows = append(l.Rows, Row{p, l.seqs[p.Host], e, *at, level})
+		l.Rows = append(l.Rows, Row{Producer: p, Seq: l.seqs[p.Host], Event: e, At: *at, Level: level})
 		at.Offset++
 	}
 	if b.Len() > 0 {
