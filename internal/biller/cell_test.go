@@ -34,6 +34,7 @@ type fakeCell struct {
 	hosts      []cell.Host
 	clock      event.Time
 	watermark  event.Time    // that it answers with, whatever its pages have
+	cutoff     event.Time    // likewise
 	manifest   cell.Manifest // of any window that it is asked about
 	heldBy     []cell.Holder
 	marked     bool // as dropped
@@ -79,7 +80,7 @@ func (c *fakeCell) Hosts(context.Context) ([]cell.Host, error) {
 func (c *fakeCell) Watermark(context.Context) (cell.Watermark, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cell.Watermark{Watermark: c.watermark, CellClock: c.clock, HeldBy: c.heldBy}, nil
+	return cell.Watermark{Watermark: c.watermark, Cutoff: c.cutoff, CellClock: c.clock, HeldBy: c.heldBy}, nil
 }
 
 func (c *fakeCell) Window(context.Context, event.Time) (cell.Manifest, error) {
@@ -153,7 +154,7 @@ func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit
 	}
 	opening := reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: c.life, Index: from.Index}}
 	if from.Index > 0 {
-		opening.Watermark = c.pages[from.Index-1].Watermark
+		opening.Watermark, opening.Cutoff = c.pages[from.Index-1].Watermark, c.pages[from.Index-1].Cutoff
 	}
 	for _, page := range append([]reader.Page{opening}, c.pages[from.Index:]...) {
 		time.Sleep(c.pace)
