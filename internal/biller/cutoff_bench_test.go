@@ -23,8 +23,9 @@ import (
 var (
 	returningHosts = flag.Int("returning", 300, "hosts that return with six hours each in BenchmarkReturn")
 	hostSandboxes  = flag.Int("per-host", 200, "sandboxes on each of those")
-	returnRate       = flag.Int("host-rate", 150, "events a second on each of those")
+	returnRate     = flag.Int("host-rate", 150, "events a second on each of those")
 	returnLead     = flag.Duration("lead", 15*time.Second, "how long before the end of an hour they return")
+	returnFor      = flag.Duration("for", time.Hour, "how long after that end to stop, if the bills are not proven by then")
 )
 
 // BenchmarkReturn gives the slowest close under the cutoff while hosts return with six hours each, and the time until the bills are
@@ -33,7 +34,7 @@ func BenchmarkReturn(b *testing.B) {
 	for _, window := range []time.Duration{time.Hour, time.Minute, 10 * time.Second} {
 		b.Run(window.String(), func(b *testing.B) {
 			end := billingtest.Start.Add(7 * time.Hour)
-			c := &returnCell{fakeCell: fakeCell{id: 'a', window: window, memory: witnessing()}, back: end.Add(-*returnLead), ready: make(chan struct{})}
+			c := &returnCell{fakeCell: fakeCell{id: 'a', window: window, memory: witnessing()}, back: end.Add(-*returnLead), began: time.Now(), ready: make(chan struct{})}
 			config := Config{DB: filepath.Join(b.TempDir(), "bills.db"), ScratchDir: b.TempDir(), AtCutoff: true}
 			if testing.Verbose() {
 				config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -49,7 +50,7 @@ func BenchmarkReturn(b *testing.B) {
 					slowest = max(slowest, c.now().Sub(closed))
 					b.Logf("closed after %v, with %d million events landed", c.now().Sub(closed), c.landed()/1e6)
 				}
-				if window == time.Hour && closed == end {
+				if closed >= end.Add(*returnFor) || window == time.Hour && closed == end {
 					stop()
 				}
 			}
@@ -71,9 +72,9 @@ func BenchmarkReturn(b *testing.B) {
 // returnCell has hosts that were away for six hours, and one that never left.
 type returnCell struct {
 	fakeCell
-	back   event.Time
-	backAt time.Time
-	ready  chan struct{} // closed once the windows before back are
+	back          event.Time
+	began, backAt time.Time
+	ready         chan struct{} // closed once the windows before back are
 
 	tethering sync.Mutex
 	tether    flow.Tether
@@ -95,7 +96,7 @@ func (c *returnCell) landed() int {
 func (c *returnCell) Progress(_ context.Context, name string, cursor cell.Cursor) error {
 	c.tethering.Lock()
 	defer c.tethering.Unlock()
-	c.tether.Read(name, cursor.Index, clock.Now{Boot: time.Since(c.backAt)})
+	c.tether.Read(name, cursor.Index, clock.Now{Boot: time.Since(c.began)})
 	return nil
 }
 
@@ -103,7 +104,7 @@ func (c *returnCell) Progress(_ context.Context, name string, cursor cell.Cursor
 func (c *returnCell) admits(events int) bool {
 	c.tethering.Lock()
 	defer c.tethering.Unlock()
-	now := clock.Now{Boot: time.Since(c.backAt)}
+	now := clock.Now{Boot: time.Since(c.began)}
 	if c.tether.Taut(now) {
 		return false
 	}
@@ -113,8 +114,9 @@ func (c *returnCell) admits(events int) bool {
 }
 
 func (c *returnCell) each(ctx context.Context, _ reader.StreamOptions, visit func(*reader.Page) error) error {
-	const perBatch, beat = 1 << 15, 100 * time.Millisecond
-	left, span := c.back.Add(-6*time.Hour), perBatch*time.Second/time.Duration(*returnRate)
+	const beat = 100 * time.Millisecond
+	perBatch := min(1<<15, 1200**returnRate)
+	left, span := c.back.Add(-6*time.Hour), time.Duration(perBatch)*time.Second/time.Duration(*returnRate)
 	c.page = reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: 1}, Level: cell.CutoffLevel}
 	c.sealed, c.cut, c.all, c.late = left.Window(c.window), left.Window(c.window), map[event.Time]event.Tally{}, map[event.Time]event.Tally{}
 	err := visit(new(c.page))
