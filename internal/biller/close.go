@@ -122,6 +122,7 @@ func (c *closing) take(ctx context.Context, j job) error {
 			c.writer.askAhead(c.closer.Outline(j.sealed))
 		}
 		outcome, err = c.closer.Close(j.sealed)
+		c.pace.billed(j.sealed.LateSteps(), time.Since(began))
 		for _, tally := range j.sealed.Tallies {
 			c.unsavedEvents += tally.Events
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/reader"
 )
 
 // The pin has each change of --close-at, and every biller goes by that. A change ends all passes, and the next ones read
@@ -130,18 +129,6 @@ func (p *pass) watchProof(ctx context.Context) {
 			if told = closed; err == nil && w.End != event.Unset {
 				p.OnProven(w.CompleteThrough, len(w.Passed))
 			}
-		}
-	}
-}
-
-// tellProgress tells a cell how far it has been folded, while the biller leads and the cell has passed hosts. The cell then lands
-// their backlogs no faster than the biller takes them, and a close is never far behind in the log.
-func (p *pass) tellProgress(ctx context.Context, w *writer, slot int, intake *core.Intake) {
-	for len(p.pin.CloseAt) > 0 && clock.Sleep(ctx, reader.ProgressEvery) {
-		if at := intake.PositionOf(slot); at.Passing && w.lastLead.Load() != nil {
-			asking, cancel := context.WithTimeout(ctx, cellPatience)
-			_ = p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), at.Cursor) // without it, a backlog only lands faster
-			cancel()
 		}
 	}
 }

@@ -125,6 +125,7 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 			}
 		}
 	}
+	s.LateStepRate = s.pace.rate()
 	err = s.Take(pages)
 	backlogged = s.returning(pages) || backlogged
 	for i, f := range s.feeds {

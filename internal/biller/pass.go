@@ -36,6 +36,7 @@ type pass struct {
 	tails    []*tail              // by slot
 	encoder  transcript.Encoder   // for those
 	jobs     chan job             // from folding to closing
+	pace     backlogPace
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
@@ -213,7 +214,6 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
-			stages.Go(func() { p.tellProgress(reading, w, i, intake) })
 		}
 		stages.Go(func() {
 			if err := folder.foldLost(reading, saved.Checkpoint); err != nil {
@@ -224,6 +224,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		stages.Go(func() { p.keepTails(reading, w) })
 		stages.Go(func() { p.watchRoom(reading, w) })
 		stages.Go(func() { p.watchProof(reading) })
+		stages.Go(func() { p.paceBacklogs(reading, w, intake) })
 		stages.Go(func() {
 			if err := p.changeCloseAt(reading, w); err != nil {
 				stop(err)

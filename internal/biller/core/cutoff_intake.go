@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -17,10 +18,11 @@ import (
 
 // cutoffFeed is what a feed has for windows that close at the cutoff.
 type cutoffFeed struct {
-	cutoff event.Time
-	low    event.Time // no event that has yet to be read is due before this
-	cuts   map[event.Time]cell.Cut
-	late   map[event.Time]Late // that no slice has taken yet, by when they are due
+	cutoff    event.Time
+	low       event.Time // no event that has yet to be read is due before this
+	cuts      map[event.Time]cell.Cut
+	late      map[event.Time]fold.Delay // that no slice has taken yet, by when they are due
+	lateSteps int64                     // as in Position
 	// proven is how far the sealed slices have all the cell's events. It is the start of a window, or Unset in a new database.
 	proven event.Time
 	// provenAtLoad is where the windows begin that are checked as they are proven, and not compared with the database.
@@ -37,8 +39,9 @@ type Record struct {
 
 // cutSlice is what the cutoff adds to a sealedCell.
 type cutSlice struct {
-	late   Late       // the events that are due in the slice, and have earlier times
-	proven event.Time // as in cutoffFeed, with this slice
+	late      Late // the events that are due in the slice, and have earlier times
+	lateSteps int64
+	proven    event.Time // as in cutoffFeed, with this slice
 	// earlier has the manifests of the earlier windows that the slice proves. If it ends no window, it has those of the
 	// unproven windows instead, as far as they have been read.
 	earlier []cell.Manifest
@@ -49,7 +52,7 @@ type cutSlice struct {
 
 // loadCutoff readies a feed for the saved state.
 func (in *Intake) loadCutoff(f *feed) {
-	f.cuts, f.late, f.low = map[event.Time]cell.Cut{}, map[event.Time]Late{}, f.watermark
+	f.cuts, f.late, f.low = map[event.Time]cell.Cut{}, map[event.Time]fold.Delay{}, f.watermark
 	if c := in.saved.Checkpoint; c != nil {
 		f.proven, f.checkedLife = c.AsOf.Window(in.config.Window), c.Lives[f.slot]
 		if unproven, ok := c.Unproven[f.slot]; ok && !f.ended {
@@ -123,10 +126,29 @@ func (in *Intake) noteLate(batches []billing.Batch) {
 			if f := in.feeds[batches[i].Cell]; delay.Due >= in.next {
 				late := f.late[delay.Due]
 				late.Add(delay.Late)
-				f.late[delay.Due] = late
+				late.Steps += delay.Steps
+				f.late[delay.Due], f.lateSteps, in.uncutSteps = late, f.lateSteps+delay.Steps, in.uncutSteps+delay.Steps
 			}
 		}
 	}
+}
+
+// cutForLate ends a slice once its late steps take a while to bill, and sooner near the window's end. So they are billed as they land.
+func (in *Intake) cutForLate() {
+	const shortest, longest = 400 * time.Millisecond, 2 * time.Second
+	left := in.now.Window(in.config.Window).Add(in.config.Window).Sub(in.now)
+	enough := in.LateStepRate * min(max(left/4, shortest), longest).Seconds()
+	if in.LateStepRate > 0 && float64(in.uncutSteps) >= enough && in.CutNow(in.now) {
+		in.uncutSteps = 0
+	}
+}
+
+// LateSteps is about how many the slice has. See fold.Delay.
+func (s *Sealed) LateSteps() (steps int64) {
+	for i := range s.cells {
+		steps += s.cells[i].lateSteps
+	}
+	return steps
 }
 
 // sealCutoff gives a cell's part of a slice its cutSlice. If the slice ends a window that is cut short of complete,
@@ -134,7 +156,8 @@ func (in *Intake) noteLate(batches []billing.Batch) {
 func (in *Intake) sealCutoff(f *feed, slice *fold.Slice, c *sealedCell) {
 	for due, late := range f.late {
 		if due < slice.End {
-			c.late.Add(late)
+			c.late.Add(late.Late)
+			c.lateSteps += late.Steps
 			delete(f.late, due)
 		}
 	}

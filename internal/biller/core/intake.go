@@ -19,6 +19,9 @@ type Intake struct {
 	*fold.Folder
 	// Behind may be set by the driver, while it catches up with the cells. It changes no bill.
 	Behind bool
+	// LateStepRate may be set likewise, to how many late steps are billed in a second.
+	LateStepRate float64
+	uncutSteps   int64 // since the last cut that was made for them
 
 	config    Config
 	saved     Saved
@@ -181,6 +184,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		}
 	}
 	in.CutIfDue(in.now, in.Behind)
+	in.cutForLate()
 	return err
 }
 

@@ -97,6 +97,19 @@ func without(all, some event.Tally) event.Tally {
 type Delay struct {
 	Due event.Time
 	Late
+	// Steps is about how many steps they make. A late step is billed by the general rules, which takes as long as folding hundreds of renews.
+	Steps int64
+}
+
+// CutNow ends the latest grain, unless that is of no use. No cell has shown a time beyond shown.
+func (f *Folder) CutNow(shown event.Time) (cut bool) {
+	at := max(shown, f.sealed) + 1
+	start, end := f.GrainAt(at)
+	if cut = at > start && at <= f.slicer.low+furthestCut && end-at >= shortestRest; cut {
+		f.slicer.cuts = append(f.slicer.cuts, at)
+		f.uncutFrom, f.uncut = at, 0
+	}
+	return cut
 }
 
 // dueColumns is a worker's memory for the events of one batch at their due times.
@@ -131,6 +144,9 @@ func (w *folder) atDueTimes(p *producer, batch *Batch) *event.Columns {
 			batch.Delays[len(batch.Delays)-1].Add(late)
 		}
 		from, moves = to, moves[count:]
+	}
+	if len(batch.Delays) > 0 {
+		batch.Delays[0].Steps = int64(slices.Max(c.Refs)) + 1
 	}
 	d.Columns = *c
 	d.Times, d.Moves = d.times, d.moves
