@@ -34,7 +34,8 @@ type backlogPace struct {
 	// The slices with late steps had so many, and took so long. Each counts for less as later ones follow.
 	steps, seconds float64
 
-	allowed atomic.Pointer[[]core.Position] // by slot
+	billedSteps atomic.Int64
+	allowed     atomic.Pointer[[]core.Position] // by slot
 }
 
 // billed takes in a slice.
@@ -43,6 +44,7 @@ func (p *backlogPace) billed(steps int64, took time.Duration) {
 	if steps == 0 {
 		return
 	}
+	p.billedSteps.Add(steps)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	kept := remembered / (remembered + took.Seconds())
@@ -101,6 +103,7 @@ func (p *pass) paceBacklogs(ctx context.Context, w *writer, intake *core.Intake)
 		if p.unclosed.Load() > 2 { // the rate was too high, or the biller is behind for another reason
 			steps = min(steps, leastStepRate*time.Since(last).Seconds())
 		}
+		a.paid = max(a.paid, float64(p.pace.billedSteps.Load())) // as after a restart, which bills what has landed at full speed
 		if allowed := a.next(folded, steps); allowed != nil {
 			p.pace.allowed.Store(&allowed)
 		}

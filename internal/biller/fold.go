@@ -56,6 +56,7 @@ func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error
 	}
 	losses := lossWatch{biller: p.biller, slot: i}
 	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
+		p.tails[i].received()
 		if err := losses.note(ctx, page.Notices); err != nil {
 			return err
 		}
@@ -132,7 +133,7 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 		f.room.Release(weights[i])
 		count += len(pages[i])
 		if n := len(pages[i]); n > 0 {
-			s.tails[i].heard(pages[i][n-1].Cursor)
+			s.tails[i].folded(n, pages[i][n-1].Cursor)
 		}
 		for _, page := range pages[i] {
 			page.Release()

@@ -37,6 +37,7 @@ type tail struct {
 	reach       cell.Cursor
 	heardAt     time.Time
 	unstored    bool
+	unfolded    int // pages that the cell has given, and that wait for the biller
 }
 
 type tailPage struct {
@@ -125,18 +126,25 @@ func (t *tail) skipTo(from event.Time) {
 	}
 }
 
-// heard notes that the cell has been folded up to a cursor.
-func (t *tail) heard(reach cell.Cursor) {
+// received notes that the cell has given a page. The cell is not silent while that waits.
+func (t *tail) received() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.reach, t.heardAt = reach, time.Now()
+	t.unfolded++
+}
+
+// folded notes that so many more pages have been folded, up to a cursor.
+func (t *tail) folded(pages int, reach cell.Cursor) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reach, t.heardAt, t.unfolded = reach, time.Now(), t.unfolded-pages
 }
 
 // takeIfSilent returns the pages and their reach, if the cell has fallen silent since they were last taken.
 func (t *tail) takeIfSilent() ([]tailPage, cell.Cursor) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.unstored || time.Since(t.heardAt) < cellPatience-pinInterval {
+	if !t.unstored || t.unfolded > 0 || time.Since(t.heardAt) < cellPatience-pinInterval {
 		return nil, t.reach
 	}
 	t.unstored = false

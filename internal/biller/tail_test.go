@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -87,4 +88,22 @@ func TestTheDatabaseKeepsTheFurthestTailAndEachLostHost(t *testing.T) {
 		}
 		testkit.Must(db.Load(t.Context())) // which checks the counts of rows
 	})
+}
+
+func TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller(t *testing.T) {
+	t.Parallel()
+	kept := &tail{pages: []tailPage{{}}, unstored: true}
+	isSilentLater := func() bool {
+		kept.heardAt = time.Now().Add(-time.Hour)
+		pages, _ := kept.takeIfSilent()
+		return len(pages) > 0
+	}
+	kept.received()
+	kept.received()
+	if kept.folded(1, cell.Cursor{Index: 1}); isSilentLater() {
+		t.Error("it is silent while a page waits")
+	}
+	if kept.folded(1, cell.Cursor{Index: 2}); !isSilentLater() {
+		t.Error("it is not silent once all its pages are folded")
+	}
 }
