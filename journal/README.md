@@ -352,6 +352,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1311](1311-one-check-from-outside.md): The black-box check takes over from the audit.
 - [1370](1370-ci-in-lanes.md): CI runs its jobs side by side, in lanes.
 - [1382](1382-the-black-box-check-after-the-required-facts.md): What the black-box check showed of 0.6.0, and where it became weaker.
+- [1440](1440-closing-at-the-cutoff.md): The biller closes at the cutoff, and paces a returning backlog by what it bills.
 - [1520](1520-the-black-box-check-on-too-few-cores.md): The black-box check gives no verdict on time limits when its proxy is short of a core.
 
 ## Suspicions that were looked into

@@ -3,7 +3,6 @@ package biller
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -39,7 +38,7 @@ func (r *registrar) restoreCloseAt(ctx context.Context, pin billdb.Pin, own witn
 		return err
 	}
 	if restored {
-		r.Log.Warn("a cell has changes of --close-at that the database has lost; the windows will close as they did before", "cell", r.Cell(), "from", lost[0].From)
+		r.Log.Warn("a cell has changes of --close-at that the database lacks; it takes them, so that its rows stay the same", "cell", r.Cell(), "from", lost[0].From)
 	}
 	return errRepinned
 }
@@ -57,17 +56,16 @@ func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 		}
 	}
 	p.followsCloseAt = p.followsCloseAt || p.pin.CloseAt.Last(event.MaxTime).Cutoff == p.AtCutoff
-	for !p.followsCloseAt && ctx.Err() == nil {
+	for warnedAt := time.Now().Add(p.silence - time.Minute); !p.followsCloseAt && ctx.Err() == nil; clock.Sleep(ctx, pinInterval/4) {
 		if w.lastLead.Load() == nil {
-			clock.Sleep(ctx, pinInterval/10)
 			continue
 		}
 		from, err := p.firstUnclosable(ctx)
 		if err != nil {
-			return err
-		}
-		if from == event.MaxTime {
-			clock.Sleep(ctx, pinInterval)
+			if time.Since(warnedAt) > time.Minute {
+				warnedAt = time.Now()
+				p.Log.Warn("--close-at cannot take effect yet, so windows close as before", "why", err)
+			}
 			continue
 		}
 		change := cell.CloseAtChange{From: from, Cutoff: p.AtCutoff}
@@ -80,16 +78,27 @@ func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 	return nil
 }
 
-// firstUnclosable returns the start of the first window that no biller can have closed for any tenant, even in a commit that
-// the database has lost. It returns MaxTime unless every cell answers.
+// firstUnclosable returns the start of the first window that no biller can have closed under this database's ids, for any tenant,
+// even in a commit that has been lost. If it cannot tell now, it says why.
 func (b *biller) firstUnclosable(ctx context.Context) (event.Time, error) {
-	closed, err := query(ctx, b, b.db.Closed)
-	answers := b.watermarks(ctx)
-	if err != nil || len(answers) < len(slices.DeleteFunc(slices.Clone(b.pin.Cells), func(c billdb.Cell) bool { return c.Dropped() })) {
-		return event.MaxTime, err
-	}
-	low := event.MaxTime
-	for _, w := range answers {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	closed, low := *b.reached.Load(), event.MaxTime
+	for slot, c := range b.pin.Cells {
+		if c.Dropped() {
+			continue
+		}
+		t, err := b.sources[slot].Witness(ctx, cell.WitnessRequest{})
+		if err != nil {
+			return low, fmt.Errorf("cell %q: %w", c.Name, err)
+		}
+		if twin := witness.RunningTwin(b.own(b.pin, closed).Database, t); twin != "" {
+			return low, fmt.Errorf("another database, the owner %s, bills cell %q under the same ids; stop its biller until this one has made the change", twin, c.Name)
+		}
+		w, err := b.sources[slot].Watermark(ctx)
+		if err != nil {
+			return low, fmt.Errorf("cell %q: %w", c.Name, err)
+		}
 		if closed.ByTenant { // no frontier is ahead of the cutoff
 			low = min(low, max(w.Watermark, w.Cutoff))
 		} else {

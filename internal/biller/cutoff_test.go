@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -203,6 +204,39 @@ func TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember(t *testing.T) {
 	f.bill(second, f.h.End)
 	if f.check(second.DB); f.pin(second.DB).IDPrefix == f.pin(config.DB).IDPrefix {
 		t.Error("a second database has other rows under the same ids")
+	}
+}
+
+func TestP7TwoDatabasesWithTheSameIDsChangeTheSettingTogether(t *testing.T) {
+	t.Parallel()
+	f, cut := stalledFleet(t, 1)
+	first, second, stalledAt := tempDB(t), tempDB(t), cut.CompleteThrough.Window(f.h.Window)
+	second.Intent = witness.Second
+	testkit.Check(t, billUntil(t.Context(), first, f.cellsAt(cut.End), stalledAt))
+	twin := startOnCells(t, second, f.cellsAt(cut.End), event.MaxTime)
+	twin.await(t, stalledAt)
+	twin.stop()
+	setRunning := func(heardAt event.Time) {
+		m := f.memories[0]
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for i := range m.Databases {
+			m.Databases[i].HeardAt = heardAt
+		}
+	}
+	setRunning(event.MaxTime)
+	first.AtCutoff, first.silence = true, time.Millisecond
+	changer := startOnCells(t, first, f.cellsAt(cut.End), event.MaxTime)
+	testkit.Eventually(t, "the warning", func() bool { return changer.hasLogged("under the same ids") })
+	setRunning(event.Unset)
+	changer.await(t, cut.End)
+	changer.stop()
+
+	second.AtCutoff = true
+	for _, config := range []Config{second, first} {
+		if f.bill(config, f.h.End); f.check(config.DB) == 0 || f.pin(config.DB).CloseAt[0].From != stalledAt {
+			t.Errorf("after a stall at %v, the changes are %+v", stalledAt, f.pin(config.DB).CloseAt)
+		}
 	}
 }
 

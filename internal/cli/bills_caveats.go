@@ -59,16 +59,28 @@ func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) error {
 		return nil
 	}
 	hosts, err := l.db.LostHosts(ctx)
+	if err != nil {
+		return err
+	}
+	latest, err := l.db.LastWindow(ctx, l.closed.Whole)
+	billedThrough := l.closedThrough()
+	if !latest.IsComplete() {
+		billedThrough = latest.CompleteThrough
+	}
 	var madeGood event.Time
 	for _, loss := range doubts.Losses {
-		if madeGood = max(madeGood, hosts.MadeGoodAt(loss)); madeGood >= l.closedThrough() {
+		if madeGood = max(madeGood, hosts.MadeGoodAt(loss)); madeGood >= billedThrough {
 			l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses%s",
 				doubts.WindowsWithLosses, doubts.FirstWithLoss, loss.Cell, loss.Host, loss.Reason, l.onceWhole())
 			return err
 		}
 	}
+	billedBefore := core.Ceiling(madeGood+1, l.pin.Window())
+	if len(l.pin.CloseAt) > 0 { // they may have been due later
+		billedBefore = latest.End
+	}
 	l.notef("a loss is declared in %d of the windows, but each such host has returned, and the events in its journal have since been billed, in the windows before %v",
-		doubts.WindowsWithLosses, core.Ceiling(madeGood+1, l.pin.Window()))
+		doubts.WindowsWithLosses, billedBefore)
 	return err
 }
 
