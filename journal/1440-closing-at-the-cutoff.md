@@ -28,7 +28,7 @@ A biller changes the setting at most once, and only if its flag differed when it
 | The same, but only the slice in hand while slices wait | 0.9 s | 3.9 s | 11.0 s | 5.7 s |
 | **As far as the measured rate has paid for** | **0.7 s** | **1.8 s** | **0.7 s** | **2.3 s** |
 
-The first two rows had a fault in the benchmark's clock, which let the cell run further ahead, except in the second row's last three columns. The wrong guess was that folding sets the pace. It takes about 25 ns an event, while a late step takes the general rules and often the archive, about 10 µs. The second row failed because nothing bounds the open slice. So slices are now also cut by their late steps.
+The first two rows had a fault in the benchmark's clock, which let the cell run further ahead, except in the second row's last three columns. The wrong guess was that folding sets the pace. It takes about 25 ns an event, while a late step takes the general rules and often the archive, about 6 µs. The second row failed because nothing bounds the open slice. So slices are now also cut by their late steps.
 
 The backlog lands at 24 million events a second in the first column, against 37 million unpaced, so the proof comes half as late again. With windows of 10 s, a quarter of the CPU goes to maps of adjustments, of which each window has up to 900,000.
 
