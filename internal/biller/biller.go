@@ -206,6 +206,7 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer stop()
+	asking.Go(func() { b.db.WatchPrimary(ctx, b.Log) })
 	b.roll = rollCall{answers: make(chan named, len(sources)), began: time.Now()}
 	for _, s := range sources {
 		b.roll.silent = append(b.roll.silent, s.Cell())

@@ -955,6 +955,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3016](bug-3016-old-events-are-charged-today.md) | biller | closed | the manual said that history cannot be loaded, and part of it was charged |  |
 | [3017](bug-3017-a-topics-error-was-ignored.md) | delivery | closed | an error in a Kafka topic's settings was ignored | `TestATopicWhoseSettingsDrawAnErrorGetsNoRows` |
 | [3018](bug-3018-six-untruths-on-the-pages.md) | operating | closed | six untruths on the status and fleet pages |  |
+| [3022](bug-3022-a-silent-primary-stalled-a-close.md) | biller | closed | a silent primary stalled a close for a minute | `TestBug3022ASilentPrimaryIsLeftOnceAnotherIsPromoted` |
 | [3024](bug-3024-wide-rows-took-gigabytes.md) | biller | closed | `deliver` took gigabytes for wide rows | `TestAPageOfLinesWithManyMetersEndsEarly` |
 | [3025](bug-3025-a-commit-took-22-round-trips.md) | biller | closed | a commit took 22 round trips | `TestBug3025ACommitTakesFewRoundTrips` |
 | [3026](bug-3026-a-close-waited-for-a-whole-checkpoint.md) | biller | closed | a close waited for a whole checkpoint | `TestBug3026TheTranscriptGoesOutDuringACheckpoint` |

@@ -19,7 +19,8 @@ const connections = 6
 type DB struct {
 	sql *sql.DB
 	*dialect
-	file *sqlitefile.File // nil for PostgreSQL
+	file   *sqlitefile.File // nil for PostgreSQL
+	server dbconn.Postgres  // zero for SQLite
 	// released says that it has format 2, which can only be read.
 	released    bool
 	earlier     int    // the format that a reader found, if it is not the present one

@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"fmt"
 	"iter"
+	"log/slog"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,7 +18,7 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 	if err != nil {
 		return err
 	}
-	db.place = server.Place
+	db.place, db.server = server.Place, server
 	db.use(server.Pool, postgres)
 
 	var encoding string
@@ -31,6 +32,13 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 		return err
 	}
 	return db.findTables(ctx, writer)
+}
+
+// WatchPrimary has a biller leave a PostgreSQL server that has fallen silent, once another takes writes. It runs until ctx ends.
+func (db *DB) WatchPrimary(ctx context.Context, log *slog.Logger) {
+	if db.dialect == postgres {
+		db.server.WatchPrimary(ctx, log)
+	}
 }
 
 // copyIn adds a table's rows in one round trip. The server stores the first while the last are being sent.

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"strconv"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -47,8 +45,15 @@ func ParsePage(data []byte) (*Page, error) {
 		return nil, errMalformedPage
 	}
 	p := new(Page)
-	if err := json.Unmarshal(rest[:length], &pageWords{p}); err != nil {
-		return nil, errors.Join(errMalformedPage, err)
+	words, ok := strings.CutPrefix(string(rest[:length]), "[")
+	for _, list := range []*[]string{&p.Tenants, &p.dimensions, &p.names} {
+		if ok {
+			*list, words, ok = cutList(words)
+		}
+	}
+	var err error
+	if p.unit, err = strconv.ParseInt(strings.TrimSuffix(words, "]"), 10, 64); err != nil || !ok {
+		return nil, errMalformedPage
 	}
 	for _, list := range [][]string{p.Tenants, p.names} {
 		for i := range list {
@@ -62,36 +67,46 @@ func ParsePage(data []byte) (*Page, error) {
 	return p, nil
 }
 
-// pageWords decodes the words into a Page.
-type pageWords struct{ *Page }
-
-func (w *pageWords) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	opening, err := decoder.ReadToken()
-	if err == nil && opening.Kind() != '[' {
-		return errMalformedPage
+// cutList reads what appendList wrote. Package json would take as long for the names as all the numbers take.
+func cutList(text string) (list []string, rest string, ok bool) {
+	if rest, empty := strings.CutPrefix(text, "[],"); empty {
+		return nil, rest, true
 	}
-	for _, list := range []any{&w.Tenants, &w.dimensions, &w.names, &w.unit} {
-		if err == nil {
-			err = json.UnmarshalDecode(decoder, list)
+	list = make([]string, 0, strings.Count(text, ","))
+	for before := `["`; strings.HasPrefix(text, before); before = `,"` {
+		end, escaped := 2, false
+		for ; end < len(text) && text[end] != '"'; end++ {
+			if text[end] == '\\' {
+				end, escaped = end+1, true
+			}
 		}
+		if end >= len(text) {
+			return nil, "", false
+		}
+		word := text[2:end]
+		if escaped {
+			unquoted, err := jsontext.AppendUnquote(nil, text[1:end+1])
+			if word = string(unquoted); err != nil {
+				return nil, "", false
+			}
+		}
+		list, text = append(list, word), text[end+1:]
 	}
-	if err == nil {
-		_, err = decoder.ReadToken() // if it does not close the array, package json reports that
-	}
-	return err
+	rest, ok = strings.CutPrefix(text, "],")
+	return list, rest, ok
 }
 
 // Row decodes the row of the nth tenant. It reuses the slices of the Line, whose Lines it leaves alone.
 // The FirstPiece that it returns is the number of a page of the row's sheet.
 func (p *Page) Row(n int, row *billing.Line) (stored billing.StoredLines, err error) {
-	r := record{Page: p, rest: p.records[n]}
+	r := record{Page: p, text: p.records[n]}
 	time := r.time()
 	row.Tenant, row.Running, row.Sized[rules.VCPU], row.Sized[rules.Memory] = p.Tenants[n], time[0], time[1], time[2]
-	row.Events, err = strconv.ParseUint(r.next(), 10, 64)
+	row.Events = r.sum(1)[0]
 	stored.Count = int(r.below(math.MaxInt32))
 	stored.FirstPiece = int(r.below(math.MaxInt32))
 	row.Sizes, row.Meters = r.amounts(row.Sizes[:0], row.Meters[:0])
-	if err != nil || r.bad {
+	if r.bad {
 		return stored, errMalformedPage
 	}
 	return stored, nil
@@ -111,7 +126,7 @@ func (p *Page) piece() *Piece {
 
 // packedLine is line for a record of a page.
 func (p *LineParser) packedLine(page *Page, text string) (l billing.RowLine) {
-	r := record{Page: page, rest: text}
+	r := record{Page: page, text: text}
 	time := r.time()
 	dimensions := r.below(int64(len(page.dimensions)))
 	p.sizes, p.meters = r.amounts(p.sizes[:0], p.meters[:0])
@@ -126,28 +141,30 @@ func (p *LineParser) packedLine(page *Page, text string) (l billing.RowLine) {
 // record reads the numbers of a row or a line. After an error it goes on with zeros.
 type record struct {
 	*Page
-	rest   string
+	text   string
+	at     int
 	factor int64
 	bad    bool
 }
 
-func (r *record) next() (number string) {
-	for i := range len(r.rest) { // quicker than strings.Cut, for so few bytes
-		if r.rest[i] == betweenNumbers[0] {
-			number, r.rest = r.rest[:i], r.rest[i+1:]
-			return number
-		}
+// number returns the next one and its digits. The number is right only if those are few.
+func (r *record) number() (n int64, digits string) {
+	text, first := r.text, min(r.at, len(r.text))
+	end := first
+	for ; end < len(text) && text[end] <= '9'; end++ {
+		n = 10*n + int64(text[end]-'0')
 	}
-	number, r.rest = r.rest, ""
-	return number
+	r.at, r.bad = end+1, r.bad || end == first || end < len(text) && text[end] != betweenNumbers[0]
+	return n, text[first:end]
 }
+
+// alwaysFits is the most digits that an int64 always has room for.
+const alwaysFits = 18
 
 // below reads a number that is not negative.
 func (r *record) below(limit int64) int64 {
-	sum := r.sum(1)
-	n, fits := sum.Int64()
-	if !fits || n < 0 || n >= limit {
-		r.bad = true
+	n, digits := r.number()
+	if r.bad = r.bad || len(digits) > alwaysFits || n >= limit; r.bad {
 		return 0
 	}
 	return n
@@ -155,24 +172,19 @@ func (r *record) below(limit int64) int64 {
 
 // sum reads a number, and multiplies it by a factor.
 func (r *record) sum(factor int64) (sum wide.Sum) {
-	const alwaysFits, longest = 18, 58 // digits
-	digits, negative := strings.CutPrefix(r.next(), minus)
-	var n int64
-	for _, digit := range []byte(digits) {
-		n = 10*n + int64(digit-'0')
-		r.bad = r.bad || digit > '9'
+	const longest = 58 // digits of a Sum
+	if r.at < len(r.text) && r.text[r.at] == minus[0] {
+		r.at, factor = r.at+1, -factor
 	}
-	if r.bad = r.bad || digits == "" || len(digits) > longest; r.bad {
-		return sum
-	}
-	if negative {
-		factor = -factor
-	}
-	if len(digits) > alwaysFits {
+	n, digits := r.number()
+	switch r.bad = r.bad || len(digits) > longest; {
+	case r.bad:
+	case len(digits) <= alwaysFits:
+		sum.AddProduct(n, factor)
+	default:
 		large, _ := new(big.Int).SetString(digits, 10)
-		return wide.Of(large.Mul(large, big.NewInt(factor)))
+		sum = wide.Of(large.Mul(large, big.NewInt(factor)))
 	}
-	sum.AddProduct(n, factor)
 	return sum
 }
 
@@ -190,7 +202,7 @@ func (r *record) time() (time lines.Time) {
 
 // amounts appends the pairs that end a record.
 func (r *record) amounts(sizes, meters []lines.Named) (_, _ []lines.Named) {
-	for r.rest != "" {
+	for r.at < len(r.text) {
 		switch code := r.below(2 * int64(len(r.names))); {
 		case r.bad:
 			return sizes, meters

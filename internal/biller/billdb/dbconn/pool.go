@@ -2,8 +2,10 @@ package dbconn
 
 import (
 	"cmp"
+	"context"
 	"database/sql"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,6 +30,13 @@ type Postgres struct {
 	Pool          *sql.DB
 	Place         string // the server and the database, with no password
 	HasSearchPath bool   // whether the settings give a search_path
+
+	primary *primary // for a writer
+}
+
+// WatchPrimary moves a writer's pool to a new primary once its own has fallen silent. It returns when ctx ends.
+func (p Postgres) WatchPrimary(ctx context.Context, log *slog.Logger) {
+	p.primary.watch(ctx, p.Pool, log)
 }
 
 // OpenPostgres returns a pool that has yet to connect.
@@ -56,6 +65,10 @@ func OpenPostgres(dsn string, use Use) (Postgres, error) {
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	}
 	_, hasSearchPath := config.RuntimeParams["search_path"]
+	if use.Writes {
+		primary := newPrimary(config)
+		return Postgres{Pool: sql.OpenDB(primary), Place: place, HasSearchPath: hasSearchPath, primary: primary}, nil
+	}
 	connector := serversOf(config)
 	if use.Follows && config.ValidateConnect == nil && len(connector) > 1 {
 		connector = primaryFirst(config)

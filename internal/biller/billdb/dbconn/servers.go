@@ -70,17 +70,27 @@ func standbyFirst(config *pgx.ConnConfig) servers {
 func (s servers) Driver() driver.Driver { return s[0].Driver() }
 
 func (s servers) Connect(ctx context.Context) (driver.Conn, error) {
+	conn, _, err := s.connect(ctx, headStart)
+	return conn, err
+}
+
+// connect also returns the index of the server.
+func (s servers) connect(ctx context.Context, headStart time.Duration) (driver.Conn, int, error) {
+	type answer struct {
+		driver.Conn
+		server int
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connected, failed := make(chan driver.Conn), make(chan error, len(s))
-	try := func(server driver.Connector) {
-		conn, err := server.Connect(ctx)
+	connected, failed := make(chan answer), make(chan error, len(s))
+	try := func(server int) {
+		conn, err := s[server].Connect(ctx)
 		if err != nil {
 			failed <- err
 			return
 		}
 		select {
-		case connected <- conn:
+		case connected <- answer{conn, server}:
 		case <-ctx.Done():
 			failed <- errors.Join(ctx.Err(), conn.Close())
 		}
@@ -88,15 +98,15 @@ func (s servers) Connect(ctx context.Context) (driver.Conn, error) {
 	var failures []error
 	for next := 0; len(failures) < len(s); next++ {
 		if next < len(s) {
-			go try(s[next])
+			go try(next)
 		}
 		select {
-		case conn := <-connected:
-			return conn, nil
+		case first := <-connected:
+			return first.Conn, first.server, nil
 		case err := <-failed:
 			failures = append(failures, err)
 		case <-time.After(headStart):
 		}
 	}
-	return nil, errors.Join(failures...)
+	return nil, 0, errors.Join(failures...)
 }
