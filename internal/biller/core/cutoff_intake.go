@@ -107,6 +107,7 @@ func (in *Intake) noteCutoff(f *feed, page *reader.Page) {
 	for _, cut := range page.Cuts {
 		if cut.End > in.next && in.config.CloseAt.Last(cut.Start).Cutoff {
 			f.cuts[cut.Start] = cut
+			in.first = min(in.first, cut.CompleteThrough) // as if a page had ended at the cut
 		}
 	}
 }

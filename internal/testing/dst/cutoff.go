@@ -137,3 +137,11 @@ func (w *world) checkCutoffKeepsUp() {
 	w.reached["cutoff kept up through an absence"]++
 	w.calm()
 }
+
+// lackOfProof says if the last window to be cut was not complete. Only the next cut can show that the passed hosts have landed.
+func (h *history) lackOfProof() string {
+	if cut := h.cuts.made[h.cuts.cutoff.Window(window).Add(-window)]; cut.CompleteThrough < cut.End {
+		return "the last cut is complete only through " + show(cut.CompleteThrough)
+	}
+	return ""
+}

@@ -88,5 +88,8 @@ func (w *world) endStories() {
 	w.runFor(longestStory + 2*window)
 	w.calm()
 	h := w.check.current
+	if w.cutting != nil {
+		w.await(h.lackOfProof)
+	}
 	w.saw(cell.Cursor{Life: h.id.Life, Index: h.last() + 1})
 }

@@ -306,6 +306,23 @@ var bugs = []bug{
 	{"boots: a time is not judged again once its clock is checked", "agent/journal/read.go", "suspect && r.Is(", "false && suspect && r.Is("},
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.Apply(r, e)", "o := shifts.Apply(r, e)\ne.Dimensions = nil"},
 
+	// The cutoff.
+	{"cutoff: it passes nobody", "store/intake/cutoff.go", "return now.Boot >= quietFrom+passAfter", "return false"},
+	{"cutoff: a new leader passes the hosts that it has yet to hear", "store/intake/cutoff.go", "t.head.Passes(p) || c.isGone(p, now)", "true"},
+	{"cutoff: it passes a host that waits for the store", "store/intake/cutoff.go", "case t.head.Passes(p), t.cutter", "case true, t.cutter"},
+	{"cutoff: it rises before a recovered cell is back", "store/ledger/cutoff.go", " || !l.FrontierMayRise()", " || l.unconfirmed"},
+	{"cutoff: a new life forgets it", "store/ledger/ledger.go", "l.forgetGrants()", "l.forgetGrants()\nl.cutoff = cutoff{}"},
+	{"cutoff: a late batch is not marked", "store/ledger/producers.go", "|| p.Bound < l.cutoff.at", "|| b.Bound < l.cutoff.at"},
+	{"cutoff: late events are counted in two cuts", "store/ledger/cutoff.go", "c.late = event.Tally{}", ""},
+	{"cutoff: a checkpoint forgets the late events", "store/ledger/checkpoint.go", "late: entry.Tally(s.Late)", "late: entry.Tally(nil)"},
+	{"cutoff: a cut names only the lowest bound", "store/ledger/cutoff.go", "if p.Bound < end {", "if p.Bound <= l.watermark {"},
+	{"cutoff: an unconfirmed recovery names no resent event", "store/ledger/cutoff.go", "return l.unconfirmed || p.Bound", "return p.Bound"},
+	{"cutoff: the feed leaves out an entry that only cuts", "store/feed/stream.go", " && s.Cuts == nil", ""},
+	{"cutoff: the bills move the events of incomplete windows", "agent/shipper/recovery.go", "r.closed = r.closed.Within(complete.With(r.billed))", "_ = complete"},
+	{"cutoff: a passed host takes the bills for proof of a copy", "agent/shipper/outrun.go", "passed.Promised < f.completeBefore", "passed.Promised < f.billedBefore"},
+	{"cutoff: a joined run has late batches", "store/pack/join.go", "if entry.MarksBatches(e.before) || entry.MarksBatches(e.after) {", "if false {"},
+	{"cutoff: a catalog's stride passes a cut", "store/catalog/build.go", "crosses || e.Cuts != nil ||", "crosses ||"},
+
 	// Grants.
 	{"grants: one starts at the watermark", "store/ledger/grants.go", "max(l.Frontier(window),", "max(l.watermark,"},
 	{"grants: a recovered cell trusts them", "store/ledger/ledger.go", "l.forgetGrants()", "l.frontier = 0"},
@@ -342,6 +359,9 @@ var (
 )
 
 var byHand = map[string]test{
+	"cutoff: a joined run has late batches":   {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+	"cutoff: a catalog's stride passes a cut": {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+
 	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 	"pages: a row is divided between pieces":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 
