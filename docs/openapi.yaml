@@ -824,6 +824,8 @@ components:
       required: [watermark, cursor, held_by]
       properties:
         watermark: {$ref: "#/components/schemas/Time"}
+        cutoff: {$ref: "#/components/schemas/Time"}
+        passed: {type: integer, description: "Counts the producers that the cutoff has gone on without. Both are absent unless it is ahead of the watermark."}
         cursor: {$ref: "#/components/schemas/Cursor"}
         cell_clock: {$ref: "#/components/schemas/Time"}
         backlog_events: {type: integer, format: int64}
@@ -856,6 +858,7 @@ components:
           backlog_events: {type: integer, format: int64}
           seconds_left: {type: number}
           remedy: {type: string}
+          passed: {type: boolean, description: The cutoff has gone on without it.}
           tenants:
             type: object
             description: In /v1/holders, the tenants that wait for a producer that is not healthy and holds only some.
