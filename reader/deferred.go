@@ -7,8 +7,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 )
 
-// mostDeferred is the length from which on a batch is a backlog's. Its events share their shapes, so they take little memory.
-const mostDeferred = 4096
+// isWorthDeferring reports false for a backlog's batch. That is long and its events share their shapes, so they take little memory.
+func isWorthDeferring(events int, block []byte) bool {
+	const long, bytesPerSharing = 4096, 8
+	return events < long || len(block) > events*bytesPerSharing
+}
 
 // Encoded is a batch's events as the cell stores them. It is valid until its page is released.
 type Encoded struct {

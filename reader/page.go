@@ -144,7 +144,7 @@ func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
 			if resent != nil {
 				batch.Resent = resent[entry.BatchID{Producer: batch.Producer, FirstSeq: run.FirstSeq}]
 			}
-			if events := int(run.Count); deferred && events < mostDeferred && run.To-run.From == events {
+			if events := int(run.Count); deferred && isWorthDeferring(events, run.Block) && run.To-run.From == events {
 				batch.Encoded = Encoded{run.Block, events}
 			} else {
 				batch.Columns = w.loans.take(events)

@@ -44,7 +44,7 @@ type StreamOptions struct {
 	// A backlog then comes at 117 to 166 million events a second on loopback, against 74 to 88. It is off because the
 	// events are incomplete. Turn it on when neither is used. See journal/112-reads-that-stall-or-skip-ids.md.
 	Bare bool
-	// Deferred, with Bare, leaves batches of under 4,096 events for the caller to decode, with a Decoder. Such a batch takes a tenth
+	// Deferred, with Bare, leaves all batches but a backlog's for the caller to decode, with a Decoder. Such a batch takes a tenth
 	// of the memory meanwhile, and gives the collector nothing to scan. It is off because the batch's Columns are nil. Turn
 	// it on to read millions of live events a second on several cores. See journal/496-decoding-while-folding.md.
 	Deferred bool

@@ -26,8 +26,8 @@ var nameSeed = maphash.MakeSeed() // it decides nothing but the slots
 
 func hashOf[T comparable](v T) uint32 { return uint32(maphash.Comparable(nameSeed, v)) }
 
-// number returns v's number. If v is new, it keeps own(v), which must not share a larger buffer.
-func (n *Table[T]) number(v T, own func(T) T) uint32 {
+// Number returns v's number. If v is new, it keeps own(v), which must not share a larger buffer.
+func (n *Table[T]) Number(v T, own func(T) T) uint32 {
 	hash := hashOf(v)
 	if number, ok := n.find(v, hash); ok {
 		return number
@@ -127,11 +127,11 @@ type Names struct {
 }
 
 // TenantNumber returns a tenant's number, and copies the name if it is new.
-func (n *Names) TenantNumber(name string) uint32 { return n.Tenants.number(name, strings.Clone) }
+func (n *Names) TenantNumber(name string) uint32 { return n.Tenants.Number(name, strings.Clone) }
 
 // HostNumber returns a host's number, and copies the name if it is new.
 func (n *Names) HostNumber(h rules.Host) uint32 {
-	return n.Hosts.number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
+	return n.Hosts.Number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
 }
 
 // CellOf returns the slot of the cell that a step's host is in.

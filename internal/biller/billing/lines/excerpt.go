@@ -10,7 +10,7 @@ func (l *Ledger) CopyTo(to *Ledger, wanted *tags.Wanted) error {
 		s := &l.stripes[number]
 		for i := range wanted.In(s.tags) {
 			if wanted.Has(s.cells[i].tenant) {
-				clerk.add(s.addendOf(&s.cells[i]))
+				s.copyTo(clerk, &s.cells[i])
 			}
 		}
 		for _, r := range s.runs {

@@ -23,6 +23,7 @@ type Closing struct {
 // Close begins to close the window. Once every stripe is finished and emptied, the Ledger is ready for the next.
 func (l *Ledger) Close() Closing {
 	l.shelf = l.room.newShelf(0)
+	l.dictionary.Store(new(dictionary))
 	return Closing{l, l.room.newShelf(l.room.MaxBytes)}
 }
 
@@ -30,7 +31,7 @@ func (l *Ledger) Close() Closing {
 func (c Closing) Bytes() int64 { return c.ledger.room.MaxBytes - c.shelf.spare.Load() }
 
 // Weight is about how many nanoseconds it takes to go through all that the Ledger has.
-func (l *Ledger) Weight() int { return 4 * int(l.bytes.Load()+l.shelf.end.Load()) }
+func (l *Ledger) Weight() int { return 6 * int(l.bytes.Load()+l.shelf.end.Load()) }
 
 // Finish completes the rows of one stripe, and changes nothing of the Ledger. Calls for different stripes may overlap.
 func (c Closing) Finish(number int, rows Rows) error {

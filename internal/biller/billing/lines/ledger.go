@@ -1,12 +1,9 @@
 package lines
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
-
-	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
-	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // Stripes is how many parts a Ledger works in. A tenant is in the stripe that its number leaves as a remainder.
@@ -20,6 +17,8 @@ type Ledger struct {
 	stripes [Stripes]stripe
 	bytes   atomic.Int64 // of the stripes' tables
 	failure atomic.Pointer[error]
+	// dictionary is replaced when it grows too large, and for each window.
+	dictionary atomic.Pointer[dictionary]
 }
 
 type stripe struct {
@@ -29,10 +28,14 @@ type stripe struct {
 }
 
 // NewLedger returns an empty Ledger.
-func (r *Room) NewLedger() *Ledger { return &Ledger{room: r, shelf: r.newShelf(0)} }
+func (r *Room) NewLedger() *Ledger {
+	l := &Ledger{room: r, shelf: r.newShelf(0)}
+	l.dictionary.Store(new(dictionary))
+	return l
+}
 
-// Bytes is the memory of the Ledger's tables.
-func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
+// Bytes is the memory of the Ledger's tables and dictionary.
+func (l *Ledger) Bytes() int64 { return l.bytes.Load() + l.dictionary.Load().bytes.Load() }
 
 // Err returns why a scratch file could not be written, if one could not. The Ledger is then of no use.
 func (l *Ledger) Err() error {
@@ -42,33 +45,56 @@ func (l *Ledger) Err() error {
 	return nil
 }
 
-// add adds amounts of one stripe's tenants.
-func (l *Ledger) add(addends []addend) {
-	s := &l.stripes[addends[0].Tenant%Stripes]
+// add adds amounts of one stripe's tenants, whose kinds a dictionary has numbered. If large is not nil, it belongs to the first.
+func (l *Ledger) add(from *dictionary, amounts []cell, large *Time) {
+	s := &l.stripes[amounts[0].tenant%Stripes]
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.bytes()
-	s.add(addends)
-	total := l.bytes.Add(s.bytes() - before)
-	if total <= l.room.MaxBytes || s.bytes() < l.room.MaxBytes/Stripes || l.room.Scratch == nil {
-		return
+	now := l.dictionary.Load()
+	if s.dictionary != now && len(s.cells) > 0 {
+		l.spill(s)
 	}
-	l.bytes.Add(-s.bytes())
-	if err := s.spill(l.shelf); err != nil {
-		l.failure.Store(new(err))
+	for i := 0; i < len(amounts) && from != now; i++ {
+		amounts[i].kind = now.number(from.kinds.Value(amounts[i].kind))
+	}
+	before := s.bytes()
+	s.dictionary = now
+	s.add(amounts)
+	for i := 0; large != nil && i < len(large); i++ {
+		s.addLarge(amounts[0].key, i, large[i])
+	}
+	l.bytes.Add(s.bytes() - before)
+	spills := l.room.Scratch != nil
+	if spills && l.Bytes() > l.room.MaxBytes && s.bytes() >= l.room.MaxBytes/2/Stripes {
+		l.spill(s)
+	}
+	s.mu.Unlock()
+	if spills && now.bytes.Load() > l.room.MaxBytes/2 && l.dictionary.CompareAndSwap(now, new(dictionary)) {
+		l.spillAll(now)
 	}
 }
 
-// spill moves the stripe's table to a new run.
-func (s *stripe) spill(to *shelf) error {
-	spilled := &run{shelf: to}
-	err := s.drain().each(func(e *entry) error { return spilled.add(e.Account, &e.Line) })
-	s.table = table{}
-	if err != nil {
-		return err
+// spillAll spills the stripes that use a dictionary, so that it can be freed.
+func (l *Ledger) spillAll(old *dictionary) {
+	for i := range l.stripes {
+		s := &l.stripes[i]
+		s.mu.Lock()
+		if s.dictionary == old {
+			l.spill(s)
+		}
+		s.mu.Unlock()
 	}
+}
+
+// spill moves a stripe's table to a new run.
+func (l *Ledger) spill(s *stripe) {
+	spilled := &run{shelf: l.shelf}
+	err := s.drain().each(func(e *entry) error { return spilled.add(e.Account, &e.Line) })
+	if err = errors.Join(err, spilled.finish()); err != nil {
+		l.failure.Store(&err)
+	}
+	l.bytes.Add(-s.bytes())
+	s.table = table{}
 	s.runs = append(s.runs, spilled)
-	return spilled.finish()
 }
 
 // runSources returns a source for each of the stripe's runs.
@@ -81,15 +107,8 @@ func (s *stripe) runSources() (sources []source) {
 
 // visit gives all that the stripe has, in no order, and changes nothing. A line may come in several entries.
 func (s *stripe) visit(visit func(*entry) error) error {
-	var e entry
-	for i := range s.cells {
-		a := s.addendOf(&s.cells[i])
-		e.Account = a.Account
-		e.reset(a.dimensions)
-		a.addTo(&e.Line)
-		if err := visit(&e); err != nil {
-			return err
-		}
+	if err := s.drain().each(visit); err != nil {
+		return err
 	}
 	return s.visitRuns(visit)
 }
@@ -106,11 +125,13 @@ func (s *stripe) visitRuns(visit func(*entry) error) error {
 // MoveTo moves what one stripe has of some tenants to another Ledger. Calls for different stripes may overlap.
 func (l *Ledger) MoveTo(to *Ledger, number int, moves func(tenant uint32) bool) error {
 	s, mover, keeper := &l.stripes[number], Clerk{Ledger: to}, Clerk{Ledger: l}
+	s.mu.Lock()
 	before := s.bytes()
-	s.remove(moves, mover.add)
+	s.remove(moves, &mover)
 	l.bytes.Add(s.bytes() - before)
 	spilled := stripe{runs: s.runs}
 	s.runs = nil
+	s.mu.Unlock()
 	err := spilled.visitRuns(func(e *entry) error {
 		if moves(e.Tenant) {
 			mover.addEntry(e)
@@ -122,55 +143,4 @@ func (l *Ledger) MoveTo(to *Ledger, number int, moves func(tenant uint32) bool) 
 	mover.Flush()
 	keeper.Flush()
 	return err
-}
-
-// Clerk adds to a Ledger for one worker. It gathers amounts until their stripe has enough to be worth
-// the lock, so the strings that it is given must not change before Flush.
-type Clerk struct {
-	Ledger  *Ledger
-	waiting [Stripes][]addend
-}
-
-// AddTime adds time that is charged with some further sizes and dimensions.
-func (c *Clerk) AddTime(a Account, dimensions sets.Dimensions, sizes sets.Sizes, time *Time) {
-	c.add(addend{a, timeKind, dimensions, string(sizes), *time})
-}
-
-// AddMeter adds to a meter.
-func (c *Clerk) AddMeter(a Account, dimensions sets.Dimensions, name string, sum wide.Sum) {
-	c.add(addend{a, meterKind, dimensions, name, Time{sum}})
-}
-
-func (c *Clerk) addEntry(e *entry) {
-	if e.Time != (Time{}) {
-		c.AddTime(e.Account, e.Dimensions, "", &e.Time)
-	}
-	for _, size := range e.Sizes {
-		c.add(addend{e.Account, sizeKind, e.Dimensions, size.Name, Time{size.Sum}})
-	}
-	for _, meter := range e.Meters {
-		c.AddMeter(e.Account, e.Dimensions, meter.Name, meter.Sum)
-	}
-}
-
-func (c *Clerk) add(a addend) {
-	waiting := &c.waiting[a.Tenant%Stripes]
-	if *waiting = append(*waiting, a); len(*waiting) == warm.Together {
-		c.hand(waiting)
-	}
-}
-
-func (c *Clerk) hand(waiting *[]addend) {
-	c.Ledger.add(*waiting)
-	clear(*waiting)
-	*waiting = (*waiting)[:0]
-}
-
-// Flush adds to the Ledger all that the Clerk has gathered.
-func (c *Clerk) Flush() {
-	for i := range c.waiting {
-		if len(c.waiting[i]) > 0 {
-			c.hand(&c.waiting[i])
-		}
-	}
 }

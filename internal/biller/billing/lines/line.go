@@ -79,7 +79,12 @@ func joined(sums []Named) []Named {
 	if len(sums) < 2 {
 		return sums
 	}
-	slices.SortFunc(sums, func(a, b Named) int { return strings.Compare(a.Name, b.Name) })
+	for i := 1; i < len(sums); i++ {
+		if sums[i-1].Name > sums[i].Name {
+			slices.SortFunc(sums, func(a, b Named) int { return strings.Compare(a.Name, b.Name) })
+			break
+		}
+	}
 	kept := sums[:1]
 	for _, n := range sums[1:] {
 		if last := &kept[len(kept)-1]; last.Name == n.Name {

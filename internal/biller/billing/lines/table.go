@@ -1,52 +1,26 @@
 package lines
 
 import (
-	"math/bits"
+	"runtime"
 	"slices"
-	"strings"
 	"unsafe"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
-// kind says what a cell's sums are.
-type kind uint32
-
-const (
-	timeKind  kind = iota // a Time, at the sets.Sizes that the cell has for a name
-	meterKind             // the meter with that name, in the first sum
-	sizeKind              // the further size with that name, likewise
-)
-
-// addend is an amount on its way to a cell.
-type addend struct {
-	Account
-	kind       kind
-	dimensions sets.Dimensions
-	name       string
-	sums       Time
-}
-
 type key struct {
-	window           event.Time
-	tenant           uint32
-	dimensions, name uint32 // in table.words
-	kind             kind
+	tenant uint32
+	kind   uint32 // in a dictionary
 }
 
-func (k *key) account() Account { return Account{k.window, k.tenant} }
-
-func (k *key) hash() uint64 {
-	high, low := bits.Mul64(uint64(k.tenant)<<32^uint64(k.dimensions)^0x9e3779b97f4a7c15, uint64(k.window)^uint64(k.name)<<32^uint64(k.kind)^0xd6e8feb86659fd93)
-	return high ^ low
+func (k key) hash() uint64 {
+	return (uint64(k.kind)<<32 | uint64(k.tenant/Stripes)) * 0x9e3779b97f4a7c15 >> 32
 }
 
-// cell is part of a line. It has no pointer, and holds only sums that fit in 64 bits.
+// cell is part of a line, or an amount on its way there. It has no pointer, and holds only sums that fit in 64 bits.
 type cell struct {
 	key
 	sums [len(Time{})]int64
@@ -54,83 +28,65 @@ type cell struct {
 
 // table is a hash table of cells.
 type table struct {
-	cells []cell
-	tags  tags.Column  // in step with cells
-	slots []int32      // open-addressed, and at most half full: one more than an index of cells, or 0
-	large map[key]Time // what has not fitted in a cell
-
-	words     []string
-	numbers   map[string]uint32 // of the words
-	wordBytes int
+	dictionary *dictionary
+	cells      []cell
+	tags       tags.Column  // in step with cells
+	slots      []int32      // open-addressed, and at most half full: one more than an index of cells, or 0
+	large      map[key]Time // what has not fitted in a cell
 }
 
 func (t *table) bytes() int64 {
-	const wordOverhead, largeBytes = 64, 160
-	return int64(cap(t.cells)*int(unsafe.Sizeof(cell{})) + cap(t.tags) + 4*len(t.slots) + t.wordBytes + wordOverhead*len(t.words) + largeBytes*len(t.large))
-}
-
-func (t *table) word(text string) uint32 {
-	number, known := t.numbers[text]
-	if !known {
-		if t.numbers == nil {
-			t.numbers = map[string]uint32{}
-		}
-		number, text = uint32(len(t.words)), strings.Clone(text)
-		t.words, t.numbers[text] = append(t.words, text), number
-		t.wordBytes += len(text)
-	}
-	return number
+	const largeBytes = 160
+	return int64(cap(t.cells)*int(unsafe.Sizeof(cell{})) + cap(t.tags) + 4*len(t.slots) + largeBytes*len(t.large))
 }
 
 // slot returns the slot that has a key, or else the empty one where it belongs.
-func (t *table) slot(k *key) *int32 {
+func (t *table) slot(k key) *int32 {
 	for i := k.hash(); ; i++ {
-		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || t.cells[*slot-1].key == *k {
+		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || t.cells[*slot-1].key == k {
 			return slot
 		}
 	}
 }
 
 // add adds at most warm.Together amounts. Each loop is short, so that its look-ups wait for memory together.
-func (t *table) add(addends []addend) {
-	for 2*(len(t.cells)+len(addends)) > len(t.slots) {
+func (t *table) add(amounts []cell) {
+	for 2*(len(t.cells)+len(amounts)) > len(t.slots) {
 		t.grow()
 	}
-	var keys [warm.Together]key
 	var likely [warm.Together]int32
-	for i := range addends {
-		a := &addends[i]
-		keys[i] = key{a.Window, a.Tenant, t.word(string(a.dimensions)), t.word(a.name), a.kind}
+	for i := range amounts {
+		likely[i] = t.slots[amounts[i].hash()&uint64(len(t.slots)-1)]
 	}
-	for i := range addends {
-		likely[i] = t.slots[keys[i].hash()&uint64(len(t.slots)-1)]
+	if len(t.cells) > 0 {
+		for _, slot := range likely[:len(amounts)] {
+			runtime.KeepAlive(t.cells[max(slot, 1)-1].tenant + 1)
+		}
 	}
-	for _, slot := range likely[:len(addends)] {
-		warm.Slice(t.cells[max(slot, 1)-1 : slot])
-	}
-	for i := range addends {
-		t.addToCell(&keys[i], &addends[i].sums)
+	for i := range amounts {
+		t.addToCell(&amounts[i])
 	}
 }
 
-func (t *table) addToCell(k *key, sums *Time) {
-	slot := t.slot(k)
+func (t *table) addToCell(amount *cell) {
+	slot := t.slot(amount.key)
 	if *slot == 0 {
-		t.cells = append(memory.RoomForOne(t.cells), cell{key: *k})
-		t.tags.Add(k.tenant)
+		t.cells = append(memory.RoomForOne(t.cells), *amount)
+		t.tags.Add(amount.tenant)
 		*slot = int32(len(t.cells))
+		return
 	}
 	c := &t.cells[*slot-1]
-	for i := range sums {
-		amount, fits := sums[i].Int64()
-		if sum := c.sums[i] + amount; fits && (sum < c.sums[i]) == (amount < 0) {
+	for i, more := range amount.sums {
+		if sum := c.sums[i] + more; (sum < c.sums[i]) == (more < 0) {
 			c.sums[i] = sum
 		} else {
-			t.addLarge(*k, i, sums[i])
+			t.addLarge(c.key, i, wide.OfInt(more))
 		}
 	}
 }
 
+// addLarge adds to one sum of a cell that the table has.
 func (t *table) addLarge(k key, i int, sum wide.Sum) {
 	if t.large == nil {
 		t.large = map[key]Time{}
@@ -145,12 +101,12 @@ func (t *table) grow() {
 	t.fillSlots()
 }
 
-// remove takes out some tenants' cells, and gives what they had to a function.
-func (t *table) remove(goes func(tenant uint32) bool, take func(addend)) {
+// remove takes out some tenants' cells, and gives them to a Clerk.
+func (t *table) remove(goes func(tenant uint32) bool, to *Clerk) {
 	count := len(t.cells)
 	for i := count - 1; i >= 0; i-- {
 		if c := &t.cells[i]; goes(c.tenant) {
-			take(t.addendOf(c))
+			t.copyTo(to, c)
 			delete(t.large, c.key)
 			*c = t.cells[len(t.cells)-1]
 			t.cells = t.cells[:len(t.cells)-1]
@@ -163,22 +119,33 @@ func (t *table) remove(goes func(tenant uint32) bool, take func(addend)) {
 	}
 }
 
+// fillSlots fills slots that are empty.
 func (t *table) fillSlots() {
 	for i := range t.cells {
-		*t.slot(&t.cells[i].key) = int32(i + 1)
+		at := t.cells[i].hash()
+		for t.slots[at&uint64(len(t.slots)-1)] != 0 {
+			at++
+		}
+		t.slots[at&uint64(len(t.slots)-1)] = int32(i + 1)
 	}
 }
 
-// addendOf returns all that has been added to a cell.
-func (t *table) addendOf(c *cell) addend {
-	a := addend{Account: c.account(), kind: c.kind, dimensions: sets.Dimensions(t.words[c.dimensions]), name: t.words[c.name]}
-	if t.large != nil {
-		a.sums = t.large[c.key]
-	}
+// read gives all that has been added to a cell.
+func (t *table) read(c *cell, sums *Time) {
 	for i, small := range c.sums {
-		a.sums[i].Add(wide.OfInt(small))
+		sums[i] = wide.OfInt(small)
 	}
-	return a
+	if t.large != nil {
+		for i, large := range t.large[c.key] {
+			sums[i].Add(large)
+		}
+	}
+}
+
+func (t *table) copyTo(to *Clerk, c *cell) {
+	var sums Time
+	t.read(c, &sums)
+	to.add(c.tenant, t.dictionary.kinds.Value(c.kind), &sums)
 }
 
 // empty drops the cells. It keeps their memory for the next window, unless most of that went unused.
@@ -193,41 +160,44 @@ func (t *table) empty() {
 
 // drain returns a source of the table's entries. Nothing can be added to the table meanwhile.
 func (t *table) drain() source {
-	rest := t.inOrder()
+	if len(t.cells) == 0 {
+		return func(*entry) (bool, error) { return false, nil }
+	}
+	kinds, ranks := t.dictionary.ranked()
+	order, next, warmed := t.inOrder(ranks), 0, 0
 	return func(e *entry) (bool, error) {
-		if len(rest) == 0 {
+		if next == len(order) {
 			return false, nil
 		}
-		first := &t.cells[rest[0]]
-		e.Account = first.account()
-		e.reset(sets.Dimensions(t.words[first.dimensions]))
-		for ; len(rest) > 0; rest = rest[1:] {
-			c := &t.cells[rest[0]]
-			if c.tenant != first.tenant || c.window != first.window || c.dimensions != first.dimensions {
+		if next >= warmed {
+			for warmed = next; warmed < min(next+warm.Together, len(order)); warmed++ {
+				runtime.KeepAlive(t.cells[order[warmed]].tenant + 1)
+			}
+		}
+		first := &t.cells[order[next]]
+		e.Account = Account{kinds[first.kind].window, first.tenant}
+		e.reset(kinds[first.kind].dimensions)
+		var sums Time
+		for ; next < len(order); next++ {
+			c := &t.cells[order[next]]
+			if c.tenant != first.tenant || ranks[c.kind].line != ranks[first.kind].line {
 				break
 			}
-			a := t.addendOf(c)
-			a.addTo(&e.Line)
+			t.read(c, &sums)
+			kinds[c.kind].addTo(&e.Line, &sums)
 		}
 		e.join()
 		return true, nil
 	}
 }
 
-// inOrder returns the indices of the cells, by tenant, window and dimensions.
-func (t *table) inOrder() []int32 {
-	order, ranks, tenants := make([]int32, len(t.cells)), make([]uint32, len(t.cells)), make([]uint32, len(t.cells))
-	wordRanks, hasAdjustments := t.rankWords(), false
+// inOrder returns the indices of the cells, by tenant and then by the ranks of their kinds.
+func (t *table) inOrder(ranks []rank) []int32 {
+	order, byKind, byTenant := make([]int32, len(t.cells)), make([]uint32, len(t.cells)), make([]uint32, len(t.cells))
 	for i := range t.cells {
-		c := &t.cells[i]
-		order[i], ranks[i], tenants[i] = int32(i), wordRanks[c.dimensions], c.tenant/Stripes
-		hasAdjustments = hasAdjustments || c.window != t.cells[0].window
+		order[i], byKind[i], byTenant[i] = int32(i), ranks[t.cells[i].kind].own, t.cells[i].tenant/Stripes
 	}
-	order = sortedBy(order, ranks)
-	if hasAdjustments {
-		order = sortedBy(order, t.rankWindows())
-	}
-	return sortedBy(order, tenants)
+	return sortedBy(sortedBy(order, byKind), byTenant)
 }
 
 // sortedBy is a stable counting sort of indices, by the small number that each has.
@@ -247,51 +217,4 @@ func sortedBy(order []int32, numbers []uint32) []int32 {
 		starts[numbers[index]]++
 	}
 	return sorted
-}
-
-// rankWindows returns, for each cell, the place of its window among those of the table.
-func (t *table) rankWindows() []uint32 {
-	var windows []event.Time
-	for i := range t.cells {
-		if i == 0 || t.cells[i].window != t.cells[i-1].window {
-			windows = append(windows, t.cells[i].window)
-		}
-	}
-	slices.Sort(windows)
-	windows = slices.Compact(windows)
-	ranks := make([]uint32, len(t.cells))
-	for i := range ranks {
-		rank, _ := slices.BinarySearch(windows, t.cells[i].window)
-		ranks[i] = uint32(rank)
-	}
-	return ranks
-}
-
-// rankWords returns the place of each word in their order.
-func (t *table) rankWords() []uint32 {
-	order, ranks := make([]uint32, len(t.words)), make([]uint32, len(t.words))
-	for i := range order {
-		order[i] = uint32(i)
-	}
-	slices.SortFunc(order, func(a, b uint32) int { return strings.Compare(t.words[a], t.words[b]) })
-	for rank, word := range order {
-		ranks[word] = uint32(rank)
-	}
-	return ranks
-}
-
-func (a *addend) addTo(l *Line) {
-	switch a.kind {
-	case meterKind:
-		l.Meters = append(l.Meters, Named{a.name, a.sums[0]})
-	case sizeKind:
-		l.Sizes = append(l.Sizes, Named{a.name, a.sums[0]})
-	case timeKind:
-		for i := range l.Time {
-			l.Time[i].Add(a.sums[i])
-		}
-		for name, amount := range sets.Sizes(a.name).All {
-			l.Sizes = append(l.Sizes, Named{name, a.sums[0].Times(amount)})
-		}
-	}
 }

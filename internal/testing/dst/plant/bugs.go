@@ -39,7 +39,7 @@ var bugs = []bug{
 	{"lines: a restart forgets the cut that it begins at", "biller/billing/fold/fold.go", "cuts: []event.Time{from}, ", ""},
 	{"lines: a cut divides folded events", "biller/core/intake.go", "in.CutIfDue(in.now,", "in.CutIfDue(in.Low(),"},
 	{"lines: spilled lines are forgotten", "biller/billing/lines/ledger.go", "s.runs = append(s.runs, spilled)", ""},
-	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
+	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(c.key, i, wide.OfInt(more))", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
 	// Closing at the cutoff. Each is caught by comparing the biller with the naive rules.
