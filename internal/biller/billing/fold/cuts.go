@@ -13,7 +13,7 @@ import (
 // toward the window's end. A cut always lies beyond every time that has been folded, so no step has to be divided.
 
 const (
-	// defaultCutEvents is Config.CutEvents when that is 0. So many take a core about 0.1 s to bill.
+	// defaultCutEvents is Config.CutEvents when that is 0. So many take a core about 50 ms to bill.
 	defaultCutEvents = 100_000
 	// furthestCut is how far ahead of the lowest watermark a cut is of use. Beyond it, slices wait anyway, and fewer cost less.
 	furthestCut = 30 * rules.Slack
@@ -61,16 +61,26 @@ func (f *Folder) CutIfDue(shown event.Time, behind bool) {
 
 // isWorthCutting decides on a grain that has lasted so long, given what is left of the grain and of its window.
 func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time, behind bool) bool {
-	// Each slice visits every sandbox, which costs about as much as an event does for every 32nd.
+	// Each slice reads every sandbox's entry in the directory, which costs less than an event does for every 32nd.
 	const bytesPerSandbox, sandboxesPerEvent = 128, 32
 	// Far from the end, a slice should have three events for each sandbox, since a run of renews costs no more than one renew.
 	const longerFarFromTheEnd = 3 * sandboxesPerEvent
-	enough := max(cmp.Or(f.config.CutEvents, defaultCutEvents), int(f.config.Budget.Sandboxes.Load()/bytesPerSandbox/sandboxesPerEvent))
-	if f.uncut < enough || ofGrain < shortestRest || 4*ofGrain < lasted && ofGrain < ofWindow {
+	sandboxes := int(f.config.Budget.Sandboxes.Load() / bytesPerSandbox)
+	enough := max(cmp.Or(f.config.CutEvents, defaultCutEvents), sandboxes/sandboxesPerEvent)
+	switch {
+	case f.uncut < enough || ofGrain < shortestRest || 4*ofGrain < lasted && ofGrain < ofWindow:
 		return false
+	case f.uncut >= longerFarFromTheEnd*enough && (ofWindow > lasted || behind) || f.lacksRoomToSeal(sandboxes):
+		return true
 	}
 	// A cut two thirds of the way to the end leaves each slice half as long to be billed in as it has lasted.
-	return f.uncut >= longerFarFromTheEnd*enough && (ofWindow > lasted || behind) || lasted >= 2*ofWindow && !behind
+	return lasted >= 2*ofWindow && !behind
+}
+
+// lacksRoomToSeal reports whether the latest grain's renewals would fill the memory once they are filed, and shorter slices would help.
+func (f *Folder) lacksRoomToSeal(sandboxes int) bool {
+	const bytesPerRenewal = 80
+	return 2*f.uncut >= sandboxes && !f.config.Budget.Crowded.Load() && int64(min(f.uncut, sandboxes))*bytesPerRenewal > f.room()-f.bytes()+f.stuck
 }
 
 // forgetCuts drops the cuts within the sealed slices. The Folder's own start stays, as it tells old events from late ones.

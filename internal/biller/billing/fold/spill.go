@@ -101,7 +101,7 @@ func (f *Folder) shedTracks(bytes int64) {
 		})
 		defer func() { f.lightTracks = f.trackBytes() }()
 	}
-	excess, n := f.trackBytes()-f.config.Budget.Share(4, 2), 0
+	excess, n := f.trackBytes()-f.config.Budget.ForTracks(), 0
 	for ; excess > 0 && n < len(f.all); n++ {
 		excess -= f.all[n].counted
 	}

@@ -34,11 +34,22 @@ func (b *Budget) Unpinned() int64 {
 	return max(b.MaxBytes-b.Pinned(), b.MaxBytes/4)
 }
 
-// Share returns so many eighths of Unpinned. Sandboxes and their tracks may together take more than
-// MaxBytes, if that saves stowing any. Once some are stowed, the collector needs the room more.
-func (b *Budget) Share(roomy, crowded int64) int64 {
+// Sandboxes and their tracks may together take 11/8 of Unpinned, if that saves stowing any. Once some are stowed, the
+// collector needs the room more.
+
+// ForSandboxes returns the bytes of sandboxes beyond which some are stowed.
+func (b *Budget) ForSandboxes() int64 {
 	if b.Crowded.Load() {
-		return b.Unpinned() / 8 * crowded
+		return b.Unpinned() / 2
 	}
-	return b.Unpinned() / 8 * roomy
+	return b.Unpinned() / 8 * 7
+}
+
+// ForTracks returns the bytes of tracks beyond which some are dropped. They get what the sandboxes leave.
+func (b *Budget) ForTracks() int64 {
+	if b.Crowded.Load() {
+		return b.Unpinned() / 4
+	}
+	sandboxes := b.Sandboxes.Load()
+	return max(b.Unpinned()/2, min(b.Unpinned()/8*11-sandboxes, sandboxes/2*3))
 }

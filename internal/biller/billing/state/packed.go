@@ -15,7 +15,7 @@ import (
 // collector to follow. The form never outlasts the process, so it has numbers for tenants, hosts and sets. Numbers are
 // varints, and fixed ones are little-endian. The fixed fields are all that a slice needs of a sandbox that only runs on or renews.
 //
-//	sandbox  head | [renews] | source text | due | horizon | name's length | text | [terms] | [tail | any number of: host | step]
+//	sandbox  head | [renews] | source text | due | horizon | packed name text | older steps text | [terms] | [tail | any number of: host | step]
 //	head     length of all (4) | key (16) | tenant (4) | settled (8) | flags (1) | terms given (1) | last (8)
 //	renews   last − the tail's place (4) | last − before (4) | last seq (8) | gap in ms (4) | renews (4) | marks (1)
 //	terms    lease | 2 × size | 2 × set
@@ -140,8 +140,9 @@ func (sb *Sandbox) pack(dst []byte) []byte {
 	lengthAt := len(dst)
 	dst = tail.AppendSource(append(dst, 0))
 	dst[lengthAt] = byte(len(dst) - lengthAt - 1)
-	dst = appendVarints(dst, int64(sb.Due), int64(sb.Horizon-sb.origin(renewable)), int64(sb.NameBytes))
-	dst = varint.AppendSized(dst, sb.Text)
+	dst = appendVarints(dst, int64(sb.Due), int64(sb.Horizon-sb.origin(renewable)))
+	var name [64]byte
+	dst = varint.AppendSized(varint.AppendSized(dst, event.PackID(name[:0], sb.Name())), sb.Older())
 	if ownTerms {
 		dst = appendVarints(dst, int64(terms.Lease), terms.Size[rules.VCPU], terms.Size[rules.Memory], int64(terms.Sets[rules.MoreSizes]), int64(terms.Sets[rules.DimensionSet]))
 	}
@@ -183,7 +184,7 @@ func (sb *Sandbox) baseOfOthers() rules.Step {
 	return base
 }
 
-// unpack decodes a sandbox. The text stays where it is, and Others reuses its memory.
+// unpack decodes a sandbox. It reuses the memory of the last one for Text and Others.
 func (sb *Sandbox) unpack(p Packed) {
 	r, flags, tail := p.varying(), p[flagsAt], &sb.Tail
 	sb.Key, sb.Tenant, sb.Settled, sb.Last, sb.Phase = *p.Key(), p.Tenant(), p.Settled(), p.Last(), p.Phase()
@@ -196,8 +197,10 @@ func (sb *Sandbox) unpack(p Packed) {
 	tail.ReadSource(&r)
 	sb.Due = event.Time(r.Int())
 	sb.Horizon = origin + event.Time(r.Int())
-	sb.NameBytes = int32(r.Int())
-	sb.Text, sb.Others, sb.Terms = r.Sized(), sb.Others[:0], tail.Terms
+	sb.room = event.UnpackID(sb.room[:0], r.Sized())
+	sb.NameBytes = int32(len(sb.room))
+	sb.room = append(sb.room, r.Sized()...)
+	sb.Text, sb.Others, sb.Terms = sb.room, sb.Others[:0], tail.Terms
 	if p[givenAt]&ownTermsBit != 0 {
 		sb.Terms.Given, sb.Terms.Lease = p[givenAt]&^ownTermsBit, event.Time(r.Int())
 		sb.Terms.Size = [...]int64{r.Int(), r.Int()}

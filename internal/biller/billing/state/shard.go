@@ -54,12 +54,13 @@ type Sandbox struct {
 	Due     event.Time // an event up to this time may bear on its steps, with no sign that it needs them
 	// Text is its name, and then the older steps that the archive lacks. It is replaced, and never changed.
 	Text []byte
+	room []byte // for the Text of each that is unpacked into it
 }
 
 // Clone returns a copy that shares no memory with a shard.
 func (sb *Sandbox) Clone() Sandbox {
 	twin := *sb
-	twin.Text, twin.Others = slices.Clone(sb.Text), slices.Clone(sb.Others)
+	twin.Text, twin.Others, twin.room = slices.Clone(sb.Text), slices.Clone(sb.Others), nil
 	return twin
 }
 

@@ -45,7 +45,7 @@ func (st *Store) StowedBytes() (bytes int64) {
 // Fit counts what a shard's sandboxes have grown by since they took so many bytes, and stows them if
 // the Book then holds too many. None of them may be stowed already.
 func (st *Store) Fit(sh *Shard, had int64) error {
-	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.Share(7, 4) || len(sh.entries) == 0 {
+	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.ForSandboxes() || len(sh.entries) == 0 {
 		return nil
 	}
 	if sh.stowed.file == nil {
