@@ -13,7 +13,9 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
@@ -148,3 +150,54 @@ func BenchmarkWindow(b *testing.B) {
 type discard struct{ history.Store }
 
 func (discard) Put([]history.Page) error { return nil }
+
+// BenchmarkReturn gives the CPU time for each event of 20 minutes from 300 hosts, in windows of 10 s and with no database.
+// The windows have waited for the backlog, or else the cutoff has passed its hosts.
+func BenchmarkReturn(b *testing.B) {
+	const hostCount, perBatch, window, perRound = 300, 15_000, 10 * time.Second, time.Second
+	for _, name := range []string{"awaited", "passed"} {
+		b.Run(name, func(b *testing.B) {
+			model := traffic.NewModel(&workload.Workload{Seed: 1, Tenants: 5000, TenantZipf: 1.1, SandboxesPerHost: 200, Lifetime: 17 * time.Minute})
+			hosts, builders := make([]*traffic.Host, hostCount), make([]event.Builder, hostCount)
+			for i := range hosts {
+				hosts[i] = model.Host(i, 0)
+			}
+			one := &biller{Config: Config{Memory: DefaultMemory}}
+			book := billing.New(billing.Options{
+				Cells: 1, Window: window, MaxBytes: one.bookBytes(), MaxDormant: one.maxDormant(), Scratch: one.scratch, TrailBytes: one.trailBytes(),
+				Pages: new(memdb.DB), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0), CloseAt: fold.CloseAt{{Cutoff: true}},
+			}, 1)
+			defer book.Discard()
+			folder, start, end := book.Folder(), billingtest.Start, billingtest.Start.Add(20*time.Minute)
+			defer folder.Discard()
+			var spent time.Duration
+			sealed, low, seq := start, start, event.Seq(1)
+			if name == "passed" {
+				sealed, low = end, end
+			}
+			for at := start; at < end; seq += perBatch {
+				generate(hosts, builders, at, perBatch, false)
+				at = at.Add(perBatch * time.Second / hostRate)
+				batches := make([]billing.Batch, hostCount)
+				for i := range batches {
+					batches[i] = billing.Batch{Producer: event.Producer{Host: fmt.Sprint("host-", i), Epoch: 1}, FirstSeq: seq, Columns: &builders[i].Columns, Cutoff: low}
+				}
+				began := cpuTime()
+				testkit.Must(folder.Fold(batches, low))
+				if low = max(at, low.Add(perRound)); at >= end {
+					low = low.Add(window)
+				}
+				for slice := folder.Seal(sealed, low); slice != nil; slice = folder.Seal(sealed, low) {
+					testkit.Check(b, book.Advance(slice))
+					if sealed = slice.End; sealed == sealed.Window(window) {
+						testkit.Must(book.Close())
+						book.Committed(billing.Progress{Through: sealed})
+					}
+				}
+				spent += cpuTime() - began
+			}
+			b.ReportMetric(float64(spent.Nanoseconds())/float64(hostCount*int(seq)), "cpu-ns/event")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}

@@ -29,6 +29,8 @@ func newRows(count int) numberedRows {
 	return rows
 }
 
+func (numberedRows) Adjust(lines.Account, *lines.Time) {}
+
 func (r numberedRows) Time(a lines.Account) lines.Time {
 	return lines.Time{r[a.Tenant].Running, r[a.Tenant].Sized[0], r[a.Tenant].Sized[1]}
 }

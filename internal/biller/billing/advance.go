@@ -44,7 +44,6 @@ type worker struct {
 	clerk       lines.Clerk
 	rateClerk   rates.Clerk
 	setsGiven   uint8 // by its arrivals, as in State
-	late        map[account]*Usage
 	unresolved  []Unresolved
 	listed      map[listing]int64
 	counts      Counts
@@ -64,6 +63,7 @@ type worker struct {
 	room, list, framed []byte
 
 	// The sandbox that it is billing.
+	newcomer      state.Sandbox // if its shard lacks it
 	pending       []pendingRecord
 	arrivals      []fold.Arrival
 	renewal       fold.Arrival // of a packed sandbox, which has only its places and seqs read
@@ -250,15 +250,17 @@ func (w *worker) billShard() {
 			continue
 		}
 		w.collect(g)
-		sb := state.Sandbox{Key: g.key, Tenant: g.tenant, Whole: whole, Horizon: w.Start}
+		sb := &w.newcomer
+		sb.Reset()
+		sb.Key, sb.Tenant, sb.Whole, sb.Horizon = g.key, g.tenant, whole, w.Start
 		if w.book.UpgradedCells > 0 {
 			sb.Horizon = max(w.Start, w.book.Since+state.Margin) // summaries reach up to the upgrade
 		}
 		if len(w.named) > 0 {
-			w.takeUnnamed(&sb)
+			w.takeUnnamed(sb)
 		}
-		if bill(&sb) {
-			sh.Add(&sb)
+		if bill(sb) {
+			sh.Add(sb)
 		}
 	}
 	if limit := w.book.MaxDormant / ident.Shards; dormant > limit {

@@ -143,7 +143,6 @@ func (b *Book) takeCarry() Carry {
 func (b *Book) split(p *party, theirs *totals) error {
 	t := b.totals
 	theirs.paidThrough = t.paidThrough
-	moveIf(theirs.late, t.late, func(a account) bool { return p.bills(a.tenant) })
 	moveIf(theirs.listed, t.listed, func(l listing) bool { return p.bills(l.tenant) })
 	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(b.TenantNumber(u.Tenant)) })
 	from, to := t, theirs

@@ -44,11 +44,6 @@ func (x *excerpt) copyTotals(from *totals, wanted *tags.Wanted) error {
 			}
 		}
 	}
-	for a, u := range from.late {
-		if wanted.Has(a.tenant) {
-			lateUsage(to.late, a).add(u)
-		}
-	}
 	return from.ledger.CopyTo(to.ledger, wanted)
 }
 

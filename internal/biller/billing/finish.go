@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
@@ -26,13 +27,6 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 		parts[i] = stripeRows{stripe: &t.stripes[i], tenants: &b.Tenants, window: window}
 		t.stripes[i].dropEmptyLines()
 	}
-	for a, u := range t.late {
-		if *u != (Usage{}) {
-			t.add(a.tenant, u)
-			parts[a.tenant%stripes].row(lines.Account{Window: a.window, Tenant: a.tenant}).Usage = *u
-		}
-	}
-	t.late = map[account]*Usage{}
 	var starts [stripes + 1]int
 	for i := range t.stripes {
 		starts[i+1] = starts[i] + len(t.stripes[i].lines)
@@ -58,9 +52,11 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 	}
 	bill.Adjustments = slices.Grow(bill.Adjustments, others)
 	for i := range parts {
-		parts[i].addOthers(&bill)
+		for _, row := range parts[i].others {
+			bill.Lines = append(bill.Lines, *row)
+		}
 	}
-	slices.SortFunc(bill.Adjustments, func(a, b Adjustment) int { return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant)) })
+	bill.Adjustments = b.adjustmentsOf(parts)
 	t.unresolved, t.Counts = map[Unresolved]bool{}, Counts{}
 	return bill, err
 }
@@ -71,9 +67,12 @@ type stripeRows struct {
 	tenants *ident.Table[string]
 	window  event.Time
 
-	own    []Line                  // in step with stripe.lines
-	tags   tags.Column             // likewise
-	others map[lines.Account]*Line // of the accounts that the stripe lacks
+	own    []Line           // in step with stripe.lines
+	tags   tags.Column      // likewise
+	others map[uint32]*Line // of the tenants that the stripe lacks
+
+	adjustments []*Adjustment
+	adjusted    lines.Account // by the last of those
 }
 
 // fill makes a row of each of the stripe's tenants, in the given slice.
@@ -85,18 +84,29 @@ func (s *stripeRows) fill(own []Line) {
 	s.own, s.tags = own, s.stripe.tags
 }
 
-// row returns an account's row or adjustment, which it adds if need be.
+// row returns an account's row or adjustment, which it adds if need be. Once it has been asked for another, it cannot find an adjustment again.
 func (s *stripeRows) row(a lines.Account) *Line {
-	if at := int(a.Tenant / stripes); a.Window == s.window && at < len(s.stripe.index) && s.stripe.index[at] != 0 {
+	if a.Window != s.window {
+		if s.adjusted != a || s.adjustments == nil {
+			s.adjusted, s.adjustments = a, append(s.adjustments, &Adjustment{a.Window, Line{Tenant: s.tenants.Value(a.Tenant)}})
+		}
+		return &s.adjustments[len(s.adjustments)-1].Line
+	}
+	if at := int(a.Tenant / stripes); at < len(s.stripe.index) && s.stripe.index[at] != 0 {
 		return &s.own[s.stripe.index[at]-1]
 	}
 	if s.others == nil {
-		s.others = map[lines.Account]*Line{}
+		s.others = map[uint32]*Line{}
 	}
-	if s.others[a] == nil {
-		s.others[a] = &Line{Tenant: s.tenants.Value(a.Tenant)}
+	if s.others[a.Tenant] == nil {
+		s.others[a.Tenant] = &Line{Tenant: s.tenants.Value(a.Tenant)}
 	}
-	return s.others[a]
+	return s.others[a.Tenant]
+}
+
+func (s *stripeRows) Adjust(a lines.Account, time *lines.Time) {
+	s.row(lines.Account{Window: s.window, Tenant: a.Tenant}) // which it has even if its adjustments cancel each other
+	s.row(a).Usage = usageOf(time)
 }
 
 func (s *stripeRows) Time(a lines.Account) lines.Time { return s.row(a).time() }
@@ -106,14 +116,32 @@ func (s *stripeRows) Complete(a lines.Account, sizes, meters []lines.Named, list
 	row.Sizes, row.Meters, row.Lines = sizes, meters, list
 }
 
-func (s *stripeRows) addOthers(bill *Bill) {
-	for a, row := range s.others {
-		if a.Window == s.window {
-			bill.Lines = append(bill.Lines, *row)
-		} else {
-			bill.Adjustments = append(bill.Adjustments, Adjustment{a.Window, *row})
+// adjustmentsOf takes the stripes' adjustments, and puts them in order. A passed host's return can bring millions.
+func (b *Book) adjustmentsOf(parts []stripeRows) []Adjustment {
+	const nanosPerAdjustment = 300
+	byWindow, count := map[event.Time][]*Adjustment{}, 0
+	for i := range parts {
+		for _, a := range parts[i].adjustments {
+			byWindow[a.For] = append(byWindow[a.For], a)
 		}
+		count, parts[i].adjustments = count+len(parts[i].adjustments), nil
 	}
+	if count == 0 {
+		return nil
+	}
+	all, windows, starts := make([]Adjustment, count), slices.Sorted(maps.Keys(byWindow)), []int{0}
+	for i, window := range windows {
+		starts = append(starts, starts[i]+len(byWindow[window]))
+	}
+	_ = b.pool.Do(len(windows), count*nanosPerAdjustment, func(_, i int) error {
+		own := byWindow[windows[i]]
+		slices.SortFunc(own, func(a, b *Adjustment) int { return strings.Compare(a.Tenant, b.Tenant) })
+		for j, a := range own {
+			all[starts[i]+j] = *a
+		}
+		return nil
+	})
+	return all
 }
 
 func compareUnresolved(a, b Unresolved) int {

@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
@@ -136,18 +137,23 @@ func (c Correction) Post(tenant uint32, window event.Time, u *Usage) {
 		c.round.totals.add(tenant, u)
 		return
 	}
-	lateUsage(c.round.totals.late, account{window, tenant}).add(u)
+	clerk := lines.Clerk{Ledger: c.round.totals.ledger}
+	c.round.totals.adjust(&clerk, account{window, tenant}, u)
+	clerk.Flush()
 }
 
 // Pending returns, by window, what a tenant has been charged that no row has yet.
-func (c Correction) Pending(tenant uint32) map[event.Time]Usage {
+func (c Correction) Pending(tenant uint32) (map[event.Time]Usage, error) {
 	pending := map[event.Time]Usage{c.round.window: *c.round.totals.stripes[tenant%stripes].line(tenant)}
-	for a, u := range c.round.totals.late {
-		if a.tenant == tenant {
-			pending[a.window] = *u
-		}
+	add := func(window event.Time, time *lines.Time, sign int64) {
+		sum := pending[window]
+		sum.add(new(usageOf(&lines.Time{time[0].Times(sign), time[1].Times(sign), time[2].Times(sign)})))
+		pending[window] = sum
 	}
-	return pending
+	return pending, c.round.totals.ledger.Adjusted(tenant, func(window event.Time, time *lines.Time) {
+		add(window, time, 1)
+		add(c.round.window, time, -1)
+	})
 }
 
 // Unresolve adds an entry to the round's window.

@@ -16,12 +16,15 @@ import (
 //
 // Checkpoints and previews take the unelapsed time back first, so prepayment shows nowhere outside the Book.
 
+// ratesShare is the part of the memory beyond which no more sandboxes are prepaid.
+const ratesShare = 12
+
 // prepay charges a running sandbox, which has been billed for the slice, for the rest of the window.
 func (w *worker) prepay(sb *state.Sandbox) {
 	if !w.prepays || w.book.AllContested || w.rehearsal || w.shard.Unnamed || sb.Settled <= w.End || w.book.Truncated && !sb.Claimed {
 		return
 	}
-	if sb.Prepaid = rates.Fits(&sb.Terms); sb.Prepaid {
+	if sb.Prepaid = rates.Fits(&sb.Terms) && w.book.rates.Bytes() <= w.book.MaxBytes/ratesShare; sb.Prepaid {
 		w.rateClerk.Add(&w.book.rates, rates.Of(sb.Tenant, &sb.Terms, 1))
 		w.chargeTerms(sb, w.window+w.book.Length-w.End)
 	}

@@ -260,15 +260,15 @@ func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict) {
 		w.shard.Abandon(&sb.Key)
 	}
 	w.putAway(sb, steps[:end])
-	sb.Others, sb.Tail, sb.Horizon = nil, *tail, max(sb.Horizon, tail.Place+state.Margin)
+	sb.Others, sb.Tail, sb.Horizon = sb.Others[:0], *tail, max(sb.Horizon, tail.Place+state.Margin)
 	if stay.Kind == event.Renew { // its renews may have confirmed each other, and a stop among them would undo that
 		sb.Horizon = max(sb.Horizon, tail.Until+state.Margin)
 	}
 	if tail.Kind == event.Renew || !w.after.Complete(&tail.Terms) {
-		sb.Others = []rules.Step{{
+		sb.Others = append(sb.Others, rules.Step{
 			Place: tail.Place, Before: tail.Place, Until: tail.Place, Seq: tail.Seq - 1, LastSeq: tail.Seq - 1,
 			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
-		}}
+		})
 	}
 }
 
@@ -347,21 +347,17 @@ func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, c *rules.Cov
 		w.unresolve(sb, arrivals, from, BeforeHistory)
 		from = w.book.Since
 	}
-	if from < to { // a row's lines include its adjustments
-		w.chargeLine(account{w.window, sb.Tenant}, &c.Size, c.Sets, sign*(to-from))
+	if from >= to {
+		return
 	}
-	for from < min(to, w.window) {
-		if w.late == nil {
-			w.late = map[account]*Usage{}
-		}
-		window := from.Window(w.book.Window)
-		end := min(to, window+w.book.Length)
-		lateUsage(w.late, account{window, sb.Tenant}).charge(&c.Size, sign*(end-from))
-		w.chargeLine(account{window, sb.Tenant}, &c.Size, c.Sets, sign*(end-from))
-		from = end
-	}
-	if from < to {
-		w.line(sb.Tenant).charge(&c.Size, sign*(to-from))
+	// A row and its lines include its adjustments.
+	w.line(sb.Tenant).charge(&c.Size, sign*(to-from))
+	w.chargeLine(account{w.window, sb.Tenant}, &c.Size, c.Sets, sign*(to-from))
+	for window := from.Window(w.book.Window); window < min(to, w.window); window += w.book.Length {
+		var usage Usage
+		usage.charge(&c.Size, sign*(min(to, window+w.book.Length)-max(from, window)))
+		w.clerk.AddAdjusted(lines.Account{Window: window, Tenant: sb.Tenant}, new(usage.time()))
+		w.addToLine(account{window, sb.Tenant}, c.Sets, &usage)
 	}
 }
 

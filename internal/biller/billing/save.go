@@ -135,12 +135,7 @@ func (b *Book) appendTotals(dst []byte) []byte {
 			dst = line.append(varint.AppendSized(dst, b.Tenants.Value(line.tenant)))
 		}
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(t.late)))
-	for a, u := range t.late {
-		appendAccount(a)
-		dst = u.append(dst)
-	}
-	dst = append(dst, 0) // the count of the meters that release 0.3 kept here, and not in the ledger
+	dst = append(dst, 0, 0) // the counts of the adjustments and the meters that earlier releases kept here, and not in the ledger
 	dst = binary.AppendUvarint(dst, uint64(len(t.unresolved)))
 	for u := range t.unresolved {
 		dst = binary.AppendVarint(dst, int64(u.For))
@@ -169,7 +164,7 @@ func (b *Book) readTotals(r *varint.Reader) {
 	}
 	for range r.UpTo(r.Len()) {
 		a := readAccount()
-		t.late[a] = new(readUsage(r))
+		t.adjust(&clerk, a, new(readUsage(r)))
 	}
 	for range r.UpTo(r.Len()) {
 		a := readAccount()

@@ -21,9 +21,8 @@ type account struct {
 type totals struct {
 	window      event.Time      // its start
 	paidThrough event.Time      // how far its tenants' rates have been charged; see prepay.go
-	stripes     [stripes]stripe // usage in the window itself
-	late        map[account]*Usage
-	ledger      *lines.Ledger // the further sizes, the meters and the lines
+	stripes     [stripes]stripe // the rows, which include their adjustments
+	ledger      *lines.Ledger   // the further sizes, the meters, the lines and the adjustments
 	unresolved  map[Unresolved]bool
 	listed      map[listing]int64 // see listed.go
 	Counts
@@ -43,7 +42,7 @@ type tenantUsage struct {
 }
 
 func newTotals(ledger *lines.Ledger) *totals {
-	return &totals{late: map[account]*Usage{}, ledger: ledger, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}}
+	return &totals{ledger: ledger, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}}
 }
 
 // add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.
@@ -52,6 +51,12 @@ func (t *totals) add(tenant uint32, u *Usage) {
 	s.mu.Lock()
 	s.line(tenant).add(u)
 	s.mu.Unlock()
+}
+
+// adjust is add for time in an earlier window.
+func (t *totals) adjust(clerk *lines.Clerk, a account, u *Usage) {
+	t.add(a.tenant, u)
+	clerk.AddAdjusted(lines.Account{Window: a.window, Tenant: a.tenant}, new(u.time()))
 }
 
 // addAll is add for some tenants of the stripe. It finds all their lines first, so that those are fetched together.
@@ -89,20 +94,8 @@ func (s *stripe) empty() {
 	s.lines, s.tags = s.lines[:0], nil // the finished rows keep the tags
 }
 
-func lateUsage(late map[account]*Usage, a account) *Usage {
-	u := late[a]
-	if u == nil {
-		u = new(Usage)
-		late[a] = u
-	}
-	return u
-}
-
 // take moves what a worker has gathered into the totals, but for its cache.
 func (t *totals) take(w *worker) {
-	for a, u := range w.late {
-		lateUsage(t.late, a).add(u)
-	}
 	for _, u := range w.unresolved {
 		t.unresolved[u] = true
 	}
@@ -110,7 +103,7 @@ func (t *totals) take(w *worker) {
 		t.listed[l] += amount
 	}
 	t.Counts.add(w.counts)
-	w.late, w.unresolved, w.listed, w.counts = nil, nil, nil, Counts{}
+	w.unresolved, w.listed, w.counts = nil, nil, Counts{}
 }
 
 // swapUsage exchanges the stripes and the ledgers of two totals.

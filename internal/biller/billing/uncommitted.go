@@ -71,8 +71,8 @@ func (s *stripeRows) appendRows(rows []finishedRow, wanted *tags.Wanted) []finis
 			rows = append(rows, finishedRow{s.window, s.own[i]})
 		}
 	}
-	for a, row := range s.others {
-		if a.Window == s.window && wanted.Has(a.Tenant) {
+	for tenant, row := range s.others {
+		if wanted.Has(tenant) {
 			rows = append(rows, finishedRow{s.window, *row})
 		}
 	}

@@ -52,6 +52,11 @@ func (u *Usage) time() lines.Time {
 	return lines.Time{u.Running, u.Sized[rules.VCPU], u.Sized[rules.Memory]}
 }
 
+// usageOf is the inverse of Usage.time.
+func usageOf(time *lines.Time) Usage {
+	return Usage{Running: time[0], Sized: [...]wide.Sum{rules.VCPU: time[1], rules.Memory: time[2]}}
+}
+
 // Meter is the sum of a value that is no size.
 type Meter = lines.Named
 

@@ -32,6 +32,8 @@ type usage struct {
 // madeRows implements lines.Rows.
 type madeRows []billing.Line
 
+func (madeRows) Adjust(lines.Account, *lines.Time) {}
+
 func (r madeRows) Time(a lines.Account) lines.Time {
 	return lines.Time{r[a.Tenant].Running, r[a.Tenant].Sized[0], r[a.Tenant].Sized[1]}
 }

@@ -120,7 +120,11 @@ func (r *revision) owed(tenant uint32, from event.Time) (accounts, error) {
 		steps := rules.DropSplit(sources{r.Names, r.Since}.reconcile(sb.Steps))
 		owed.charge(r.Correction, r.adjustable(judge.Bill(steps).Charged), 1)
 	}
-	for window, u := range r.Pending(tenant) {
+	pending, err := r.Pending(tenant)
+	if err != nil {
+		return nil, err
+	}
+	for window, u := range pending {
 		owed.add(window, -1, u.Running.Big(), u.Sized[rules.VCPU].Big(), u.Sized[rules.Memory].Big())
 	}
 	return owed, r.Posted(name, from, r.At.Window(r.Window), func(row billing.Row, adjusted event.Time) {

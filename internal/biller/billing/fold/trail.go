@@ -12,16 +12,16 @@ import (
 // isBacklog reports whether a batch is large, and long past. Its events fold in 5 ns each, so they are left out of the trail
 // unless their journal has had a late event. A slow host's batches are large too, and so are those of a biller that
 // is behind. But those may soon be followed by an event that was held.
-func (w *folder) isBacklog(c *event.Columns) bool {
+func (w *folder) isBacklog(places []event.Time) bool {
 	const large, long = 4096, 10 * time.Minute
-	return c.Len() >= large && (w.config.Now == nil || c.Times[c.Len()-1].Add(long) < w.config.Now())
+	return len(places) >= large && (w.config.Now == nil || places[len(places)-1].Add(long) < w.config.Now())
 }
 
 func (p *producer) journal() trail.Journal { return trail.Journal{Host: p.host, Epoch: p.Epoch} }
 
 // extendTrail adds a batch that has just been folded to its producer's trail. A usage event has no link, and none leads to it.
 func (w *folder) extendTrail(p *producer, first event.Seq, c *event.Columns, places []event.Time) {
-	if w.config.Trails == nil || !p.disorderly && w.isBacklog(c) {
+	if w.config.Trails == nil || !p.disorderly && w.isBacklog(places) {
 		return
 	}
 	w.links = slices.Grow(w.links[:0], c.Len())[:c.Len()]

@@ -18,6 +18,12 @@ func (c *Clerk) AddTime(a Account, dimensions sets.Dimensions, sizes sets.Sizes,
 	c.add(a.Tenant, kind{a.Window, timeUnit, dimensions, string(sizes)}, time)
 }
 
+// wholeAdjustment stands for all dimensions. No set is like it, since those are JSON objects.
+const wholeAdjustment sets.Dimensions = "*"
+
+// AddAdjusted adds to all the time of an account in an earlier window, whatever its sizes and dimensions.
+func (c *Clerk) AddAdjusted(a Account, time *Time) { c.AddTime(a, wholeAdjustment, "", time) }
+
 // AddMeter adds to a meter.
 func (c *Clerk) AddMeter(a Account, dimensions sets.Dimensions, name string, sum wide.Sum) {
 	c.add(a.Tenant, kind{a.Window, meterUnit, dimensions, name}, &Time{sum})

@@ -7,6 +7,8 @@ import (
 
 // Rows is the rows of one stripe's accounts, which a Closing completes.
 type Rows interface {
+	// Adjust gives an account in an earlier window all of its time, unless that is 0. It comes before the other two.
+	Adjust(Account, *Time)
 	// Time returns all of an account's time, with that which the Ledger was not given.
 	Time(Account) Time
 	// Complete gives a row what the Ledger has for it, if that is anything. A size whose sum is 0 is
@@ -82,8 +84,14 @@ func (f *finisher) take(e *entry) error {
 		}
 		f.account = e.Account
 	}
-	if e.Dimensions == "" {
+	switch e.Dimensions {
+	case "":
 		f.plain.add(&e.Line)
+		return nil
+	case wholeAdjustment:
+		if e.Time != (Time{}) {
+			f.rows.Adjust(e.Account, &e.Time)
+		}
 		return nil
 	}
 	f.sum.add(&e.Line)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+
+	"github.com/larchpoint/plimsoll/event"
 )
 
 // Stripes is how many parts a Ledger works in. A tenant is in the stripe that its number leaves as a remainder.
@@ -120,6 +122,24 @@ func (s *stripe) visitRuns(visit func(*entry) error) error {
 		}
 	}
 	return nil
+}
+
+// Adjusted visits what AddAdjusted has added for a tenant. A window may come more than once.
+func (l *Ledger) Adjusted(tenant uint32, visit func(window event.Time, time *Time)) error {
+	s := &l.stripes[tenant%Stripes]
+	var sums Time
+	for i := range s.cells {
+		if c := &s.cells[i]; c.tenant == tenant && s.dictionary.kinds.Value(c.kind).dimensions == wholeAdjustment {
+			s.read(c, &sums)
+			visit(s.dictionary.kinds.Value(c.kind).window, &sums)
+		}
+	}
+	return s.visitRuns(func(e *entry) error {
+		if e.Tenant == tenant && e.Dimensions == wholeAdjustment {
+			visit(e.Window, &e.Time)
+		}
+		return nil
+	})
 }
 
 // MoveTo moves what one stripe has of some tenants to another Ledger. Calls for different stripes may overlap.

@@ -2,8 +2,8 @@
 //
 // A Ledger gathers sums in hash tables. When those outgrow their memory, it sorts one into a run in a scratch file. At
 // the window's end it merges the tables with the runs, and gives each row a List of its lines. So the number of lines is not
-// limited by memory. Time that has neither dimensions nor further sizes never enters a Ledger: the line with no dimensions is
-// whatever the other lines leave of their row.
+// limited by memory. Time that has neither dimensions nor further sizes enters a Ledger only as part of a whole
+// adjustment: the line with no dimensions is whatever the other lines leave of their row.
 package lines
 
 import (

@@ -13,7 +13,7 @@ import (
 )
 
 // A saved Ledger is a file of pages, numbered from 0. Each has whole entries, and those of one line add up.
-// Line.append gives the form of a line.
+// Line.append gives the form of a line. One whose dimensions are "*" has all the time of an adjustment.
 //
 //	entry  window | tenant text | line
 

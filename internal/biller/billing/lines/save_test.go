@@ -20,6 +20,8 @@ type printedRows struct {
 	texts []string
 }
 
+func (*printedRows) Adjust(lines.Account, *lines.Time) {}
+
 func (*printedRows) Time(lines.Account) lines.Time { return lines.Time{} }
 
 func (p *printedRows) Complete(a lines.Account, sizes, meters []lines.Named, list lines.List) {

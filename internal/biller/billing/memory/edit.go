@@ -43,7 +43,7 @@ func (r *Records) Remove(number int) {
 // Tidy closes the gaps, if they are large.
 func (r *Records) Tidy() {
 	// The limit differs from one Records to the next, so that they do not all close their gaps in the same slice.
-	if r.gaps <= r.Room/(8+len(r.places)%16) && len(r.places) > 0 {
+	if r.gaps <= max(r.Room/(8+len(r.places)%16), min(r.Room/2, mostChunk)) && len(r.places) > 0 {
 		return
 	}
 	old := *r

@@ -52,9 +52,9 @@ type Sandbox struct {
 	Others  []rules.Step
 	Horizon event.Time
 	Due     event.Time // an event up to this time may bear on its steps, with no sign that it needs them
-	// Text is its name, and then the older steps that the archive lacks. It is replaced, and never changed.
+	// Text is its name, and then the older steps that the archive lacks.
 	Text []byte
-	room []byte // for the Text of each that is unpacked into it
+	room []byte // for Text, if the Sandbox is reused for one after another
 }
 
 // Clone returns a copy that shares no memory with a shard.
@@ -72,8 +72,20 @@ func (sb *Sandbox) Older() []byte { return sb.Text[sb.NameBytes:] }
 
 // SetText keeps copies of a name and of older steps.
 func (sb *Sandbox) SetText(name string, older []byte) {
-	sb.Text = append(append(make([]byte, 0, len(name)+len(older)), name...), older...)
+	if sb.room == nil || name != sb.Name() && len(sb.Text) > 0 {
+		sb.Text = append(append(make([]byte, 0, len(name)+len(older)), name...), older...)
+	} else {
+		sb.room = append(append(sb.room[:0], name...), older...)
+		sb.Text = sb.room
+	}
 	sb.NameBytes = int32(len(name))
+}
+
+// Reset makes a sandbox a new one that reuses its memory, as unpacking into it does. Only a Clone of it can be kept.
+func (sb *Sandbox) Reset() {
+	room, others := slices.Grow(sb.room[:0], 1), sb.Others[:0]
+	*sb = Sandbox{}
+	sb.room, sb.Others = room, others
 }
 
 // AppendSteps appends copies of the recent steps.
@@ -86,10 +98,7 @@ func (sb *Sandbox) AppendSteps(dst []rules.Step) []rules.Step {
 
 // SetSteps keeps copies of some steps, the last of which is the tail.
 func (sb *Sandbox) SetSteps(steps []rules.Step) {
-	sb.Others, sb.Tail = nil, steps[len(steps)-1]
-	if len(steps) > 1 {
-		sb.Others = slices.Clone(steps[:len(steps)-1])
-	}
+	sb.Others, sb.Tail = append(sb.Others[:0], steps[:len(steps)-1]...), steps[len(steps)-1]
 }
 
 // Phase is how a sandbox is billed for a slice.
