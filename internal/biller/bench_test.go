@@ -151,9 +151,9 @@ type discard struct{ history.Store }
 
 func (discard) Put([]history.Page) error { return nil }
 
-// BenchmarkReturn gives the CPU time for each event of 20 minutes from 300 hosts, in windows of 10 s and with no database.
+// BenchmarkBacklog gives the CPU time for each event of 20 minutes from 300 hosts, in windows of 10 s and with no database.
 // The windows have waited for the backlog, or else the cutoff has passed its hosts.
-func BenchmarkReturn(b *testing.B) {
+func BenchmarkBacklog(b *testing.B) {
 	const hostCount, perBatch, window, perRound = 300, 15_000, 10 * time.Second, time.Second
 	for _, name := range []string{"awaited", "passed"} {
 		b.Run(name, func(b *testing.B) {
