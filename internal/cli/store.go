@@ -83,11 +83,11 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 	if err := s.checkDurable(s.Dir); err != nil {
 		return err
 	}
-	go store.FitRuntime(ctx)
 	network, err := s.net()
 	if err != nil {
 		return err
 	}
+	go store.FitRuntime(ctx, network.Beat())
 	if s.WitnessDir == "" {
 		if s.WitnessDir = disk.MemoryDir(); s.WitnessDir == "" {
 			c.Log.Warn("no witness directory can be made, so each restart will wait for the other replicas; give --witness-dir")

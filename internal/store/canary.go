@@ -30,7 +30,7 @@ func (c *canary) crowded() bool {
 
 // flyCanary runs until ctx ends.
 func (s *server) flyCanary(ctx context.Context) {
-	for clock.Sleep(ctx, canaryEvery) && s.admission.pass(ctx) == nil && s.replica.CallBehindHosts(ctx, func(clock.Now) {}) == nil {
+	for clock.Sleep(ctx, s.Net.Beat().Until(canaryEvery)) && s.admission.pass(ctx) == nil && s.replica.CallBehindHosts(ctx, func(clock.Now) {}) == nil {
 		if !link.HandshakesWaiting() && s.poller.Round() < canaryEvery {
 			s.canary.passed.Store(new(time.Now()))
 		}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // heapLimit keeps garbage from doubling what the queues and caches hold.
@@ -41,13 +43,13 @@ func memoryNeeded() int64 {
 
 const (
 	leastProcs = 2
-	fitEvery   = 40 * time.Millisecond
+	fitEvery   = 50 * time.Millisecond
 	lateTick   = 10 * time.Millisecond // goroutines are queueing, perhaps behind other programs
 	calmTicks  = 8
 	limitStep  = 4 << 20 // setting the memory limit stops the world, so it does not follow every byte
 	// A replica that writes bulkBytes in a tick spends its time in system calls, each of which keeps
 	// a processor. So it gets bulkProcs, however few cores it uses.
-	bulkBytes, bulkProcs = 2 << 20, 12
+	bulkBytes, bulkProcs = 5 << 19, 12
 )
 
 // cores is how many the process may use.
@@ -57,7 +59,7 @@ var cores = runtime.GOMAXPROCS(0)
 //
 // Each beat's burst of small messages wakes a thread for every idle processor, which on a large
 // machine costs as much as the work. So the process keeps only as many as its load needs.
-func FitRuntime(ctx context.Context) {
+func FitRuntime(ctx context.Context, beat clock.Beat) {
 	limits := os.Getenv("GOMEMLIMIT") == ""
 	if limits {
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapLimit))
@@ -67,16 +69,20 @@ func FitRuntime(ctx context.Context) {
 	}
 	defer runtime.GOMAXPROCS(cores)
 	fit := procsFit{procs: cores, most: cores}
-	for used := usage(); ctx.Err() == nil; {
-		began, before := time.Now(), used
-		time.Sleep(fitEvery)
+	for used, limit := usage(), int64(heapLimit); ctx.Err() == nil; {
+		began, before, pause := time.Now(), used, beat.Until(fitEvery)
+		if pause < fitEvery/2 { // too short to judge by
+			pause += fitEvery
+		}
+		time.Sleep(pause)
 		elapsed := time.Since(began)
 		used = usage()
-		if limit := max(roomyLimit(hostsInProcess.Load()), memoryNeeded()) &^ (limitStep - 1); limits && limit != debug.SetMemoryLimit(-1) {
+		if wanted := max(roomyLimit(hostsInProcess.Load()), memoryNeeded()) &^ (limitStep - 1); limits && wanted != limit {
+			limit = wanted
 			debug.SetMemoryLimit(limit)
 		}
 		fit.wrote(used.written - before.written)
-		runtime.GOMAXPROCS(fit.next(float64(used.cpu-before.cpu)/float64(elapsed), elapsed > fitEvery+lateTick))
+		runtime.GOMAXPROCS(fit.next(float64(used.cpu-before.cpu)/float64(elapsed), elapsed > pause+lateTick))
 	}
 }
 

@@ -272,7 +272,7 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 	var pulsing sync.WaitGroup
 	defer pulsing.Wait()
 	defer a.leave(id, b)
-	pulsing.Go(func() { pulse(b, conn) })
+	pulsing.Go(func() { pulse(b, conn, r.cfg.Net.Beat()) })
 	var sender *string // the address that the certificate was found good for
 	checkCell := r.cfg.Net.CellCheck(conn)
 	for len(b.turns) == stripes {
@@ -313,18 +313,11 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 }
 
 // pulse sends signs of life, and closes the connection when its bundle ends.
-func pulse(b *arrival, conn *link.Conn) {
+func pulse(b *arrival, conn *link.Conn, beat clock.Beat) {
 	defer b.cancel()
-	ticker := time.NewTicker(pulseEvery)
-	defer ticker.Stop()
-	for err := error(nil); err == nil; {
-		select {
-		case <-ticker.C:
-			_ = conn.SetWriteDeadline(time.Now().Add(deadAfter))
-			err = conn.SendBytes()
-		case <-b.ctx.Done():
-			err = b.ctx.Err()
-		}
+	for err := error(nil); err == nil && clock.Sleep(b.ctx, beat.Until(pulseEvery)); {
+		_ = conn.SetWriteDeadline(time.Now().Add(deadAfter))
+		err = conn.SendBytes()
 	}
 	_ = conn.Close()
 }

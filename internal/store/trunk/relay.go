@@ -35,7 +35,7 @@ func (r *Relay) Run(ctx context.Context, net *link.Net, self string, peers func(
 	var running sync.WaitGroup
 	defer running.Wait()
 	stops := map[string]context.CancelFunc{}
-	for clock.Sleep(ctx, reviewEvery) {
+	for clock.Sleep(ctx, net.Beat().Until(reviewEvery)) {
 		wanted := peers()
 		for addr, stop := range stops {
 			if !slices.Contains(wanted, addr) {

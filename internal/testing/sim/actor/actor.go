@@ -207,7 +207,6 @@ func (a *actor) note(n Note) {
 }
 
 func (a *actor) replica(ctx context.Context) error {
-	go store.FitRuntime(ctx)
 	_, options, err := a.network(link.Replica, a.Process, a.Life == 0, a.Workload.Impairs(workload.Leader, workload.Follower, workload.Replicas))
 	if err != nil {
 		return err
@@ -216,6 +215,7 @@ func (a *actor) replica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go store.FitRuntime(ctx, network.Beat())
 	return store.Run(ctx, store.Config{
 		Dir: a.Dir, WitnessDir: a.SafeDir, Listen: a.Listen, Advertise: a.Addr, Retain: a.Workload.Retain, SwapAfter: a.Workload.SwapAfter,
 		RelayFrom: a.Workload.RelayFrom,
