@@ -26,7 +26,7 @@ func Place(self Voter, others []Voter, voters int) int {
 	// The lowest key campaigns first.
 	key := func(v Voter) []int64 {
 		missing := most - v.Hosts
-		if missing <= most/16 { // hosts come and go, and the replicas must agree
+		if !FarFewer(v.Hosts, most) {
 			missing = 0
 		}
 		return []int64{oneIf(votesFor(v, all) <= voters/2), oneIf(v.Reluctant), missing, int64(v.ID)}
@@ -39,6 +39,9 @@ func Place(self Voter, others []Voter, voters int) int {
 	}
 	return place
 }
+
+// FarFewer compares two counts of hosts. It overlooks a small difference, since hosts come and go, and the replicas must agree.
+func FarFewer(hosts, than int64) bool { return than-hosts > than/16 }
 
 // votesFor counts the voters whose logs would let them vote for a candidate.
 func votesFor(candidate Voter, all []Voter) (votes int) {

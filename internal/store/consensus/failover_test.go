@@ -24,7 +24,7 @@ func TestAKilledLeaderIsReplacedAtOnceInOneElection(t *testing.T) {
 		c := newCluster(t, seed, 3+2*int(seed%2))
 		c.delay = c.upTo(2 * time.Millisecond)
 		for _, n := range c.nodes {
-			n.syncTime = c.upTo(2 * time.Millisecond)
+			n.syncTime = c.upTo(4 * time.Millisecond)
 		}
 		c.runFor(time.Second + c.upTo(time.Second))
 		old := c.leader()
@@ -40,6 +40,43 @@ func TestAKilledLeaderIsReplacedAtOnceInOneElection(t *testing.T) {
 	t.Logf("a mean of %v, and at most %v", total/time.Duration(seeds), slowest)
 	if slowest >= minElection {
 		t.Errorf("an election took %v", slowest)
+	}
+}
+
+func TestALostLeadersLastMessagesAndWritesDelayNoElection(t *testing.T) {
+	for seed := range testkit.Seeds(uint64(20)) {
+		c := newCluster(t, seed, 3)
+		old, a, b := c.roles()
+		if seed%2 == 0 {
+			c.delay = 40 * time.Millisecond
+		} else {
+			a.diskDelay, b.diskDelay = 60*time.Millisecond, 60*time.Millisecond
+		}
+		c.runFor(100 * time.Millisecond)
+		term := old.state.Term
+		old.kill()
+		c.delay = 0
+		c.tellGone(old, time.Millisecond)
+		if !c.reaches(minElection-TickEvery, func() bool { return max(a.state.Term, b.state.Term) > term }) {
+			t.Errorf("seed %d: no election has begun", seed)
+		}
+	}
+}
+
+func TestALeaderThatStopsHandsOverToWhereTheHostsAreConnected(t *testing.T) {
+	for seed := range testkit.Seeds(uint64(20)) {
+		c := newCluster(t, seed, 3)
+		old, restarted, other := c.roles()
+		if seed%2 == 0 {
+			restarted, other = other, restarted
+		}
+		restarted.connected, other.connected = 2000, 15000
+		c.runFor(time.Second)
+		old.input(0, func(clock.Now) { old.Stop() })
+		c.until("a hand-over", func() bool { return c.leader() != nil && c.leader() != old })
+		if c.leader() != other {
+			t.Errorf("seed %d: the replica with few hosts leads", seed)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/ballot"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
@@ -119,16 +120,23 @@ func (c *Core) considerHandOver() {
 
 func anyPeer(*peer) bool { return true }
 
-// successor returns the follower that has the most of the log, of those that are able and suit. None
-// can have caught up with a leader that has yet to commit an entry.
+// successor returns the follower that has the most of the log, of those that are able and suit. But one that is nearly level goes
+// before one to which far fewer hosts are connected, as after a restart: each of the others would need a handshake.
+// None can have caught up with a leader that has yet to commit an entry.
 func (c *Core) successor(suits func(*peer) bool) (best datadir.Member, report *peer) {
+	const nearlyLevel = 4 // entries
 	var most uint64
 	for _, m := range c.members.Members {
 		p := c.heard(m)
 		if !p.able() || c.leading && !p.Settled || !suits(p) {
 			continue
 		}
-		if match := c.progressOf(m.ID).Match; report == nil || match > most || match == most && p.Space > report.Space {
+		match := c.progressOf(m.ID).Match
+		better := report == nil || match > most || match == most && p.Space > report.Space
+		if report != nil && min(match, most)+nearlyLevel >= max(match, most) && ballot.FarFewer(min(p.Hosts, report.Hosts), max(p.Hosts, report.Hosts)) {
+			better = p.Hosts > report.Hosts
+		}
+		if better {
 			best, report, most = m, p, match
 		}
 	}

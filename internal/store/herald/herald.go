@@ -3,8 +3,7 @@
 // The invariants are:
 //
 //  1. A listener is told of the present term, whether it began to listen before or after the announcement.
-//  2. A listener that blocks delays neither the replica's loop nor another listener.
-//  3. A listener is never called twice at once, nor after its stop has returned.
+//  2. A listener is never called twice at once, nor after its stop has returned.
 package herald
 
 import (
@@ -26,10 +25,7 @@ type Herald struct {
 	listeners map[*listener]bool
 }
 
-type listener struct {
-	mu   sync.Mutex
-	tell func(*wire.Announcement) // nil once the listener has stopped
-}
+type listener func(*wire.Announcement)
 
 // Announce tells every listener that the replica leads. With nil, it notes that the replica has stopped leading.
 func (h *Herald) Announce(a *wire.Announcement) {
@@ -37,51 +33,40 @@ func (h *Herald) Announce(a *wire.Announcement) {
 	defer h.mu.Unlock()
 	h.present = a
 	if a != nil {
-		go h.tellAll()
+		go h.tellAll(a, slices.Collect(maps.Keys(h.listeners)))
 	}
 }
 
-func (h *Herald) tellAll() {
-	h.mu.Lock()
-	a, listeners := h.present, slices.Collect(maps.Keys(h.listeners))
-	h.mu.Unlock()
-	for i, l := range listeners {
-		if l.start(a); (i+1)%perMillisecond == 0 {
-			time.Sleep(time.Millisecond)
+// tellAll keeps to its rate even when it wakes late.
+func (h *Herald) tellAll(a *wire.Announcement, listeners []*listener) {
+	due := time.Now()
+	for some := range slices.Chunk(listeners, perMillisecond) {
+		time.Sleep(time.Until(due))
+		due = due.Add(time.Millisecond)
+		h.mu.Lock()
+		for _, l := range some {
+			if h.present == a && h.listeners[l] {
+				(*l)(a)
+			}
 		}
+		h.mu.Unlock()
 	}
 }
 
-// Listen has tell called with each announcement, until stop.
+// Listen has tell called with each announcement, until stop. tell must not block.
 func (h *Herald) Listen(tell func(*wire.Announcement)) (stop func()) {
-	l := &listener{tell: tell}
+	l := new(listener(tell))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.listeners == nil {
 		h.listeners = map[*listener]bool{}
 	}
-	h.listeners[l] = true
-	l.start(h.present)
+	if h.listeners[l] = true; h.present != nil {
+		tell(h.present)
+	}
 	return func() {
 		h.mu.Lock()
+		defer h.mu.Unlock()
 		delete(h.listeners, l)
-		h.mu.Unlock()
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.tell = nil
 	}
-}
-
-// start tells the listener on a goroutine of its own, unless a is nil.
-func (l *listener) start(a *wire.Announcement) {
-	if a == nil {
-		return
-	}
-	go func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.tell != nil {
-			l.tell(a)
-		}
-	}()
 }

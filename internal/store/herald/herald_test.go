@@ -8,7 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-func TestListenersHearOfEachTermWhileOneOfThemBlocks(t *testing.T) {
+func TestListenersHearOfEachTerm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var h Herald
 		var early, late, afterwards []uint64
@@ -16,14 +16,11 @@ func TestListenersHearOfEachTermWhileOneOfThemBlocks(t *testing.T) {
 			defer synctest.Wait()
 			return h.Listen(func(a *wire.Announcement) { *terms = append(*terms, a.Term) })
 		}
-		unblock := make(chan struct{})
-		h.Listen(func(*wire.Announcement) { <-unblock })
 		stopEarly := listen(&early)
 		h.Announce(&wire.Announcement{Term: 3})
 		synctest.Wait()
 		listen(&late)
 		stopEarly()
-		close(unblock)
 		h.Announce(nil)
 		listen(&afterwards)
 		h.Announce(&wire.Announcement{Term: 5})

@@ -368,8 +368,8 @@ var byHand = map[string]test{
 	"due: a recovered cell's late events are lost": {"testing/e2e/opstest", "TestP7ARecoveryUnderTheCutoffBillsEachLateEventOnce"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
-	"failover: a dead leader's last heartbeat counts": {"store/consensus", "TestAKilledLeaderIsReplacedAtOnceInOneElection"},
-	"failover: a last write puts the campaign off":    {"store/consensus", "TestAKilledLeaderIsReplacedAtOnceInOneElection"},
+	"failover: a dead leader's last heartbeat counts": {"store/consensus", "TestALostLeadersLastMessagesAndWritesDelayNoElection"},
+	"failover: a last write puts the campaign off":    {"store/consensus", "TestALostLeadersLastMessagesAndWritesDelayNoElection"},
 
 	"stream: a window that was closed again is not noticed": {"biller/billstream", "TestAFollowerIsToldOfAnEmptyWindowThatIsClosedAgainWithALoss"},
 	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
