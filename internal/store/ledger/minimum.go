@@ -24,19 +24,28 @@ func (l *Ledger) ByBound() iter.Seq[*Producer] { return l.Behind(event.MaxTime +
 // Behind yields the producers in the minimum whose bound is before t, the lowest first. Stopping early saves sorting the rest.
 func (l *Ledger) Behind(t event.Time) iter.Seq[*Producer] {
 	return func(yield func(*Producer) bool) {
-		if t <= l.watermark {
+		if t <= l.watermark || len(l.bounds) == 0 {
 			return
 		}
-		var behind boundHeap
-		for slot, bound := range l.bounds {
-			if bound < t {
-				behind = append(behind, bounded{bound, l.minimum[slot]})
-			}
-		}
-		for heap.Init(&behind); len(behind) > 0 && yield(behind[0].Producer); {
-			heap.Pop(&behind)
+		// Most callers stop at the first, so the others are gathered only after it.
+		if lowest := l.LowestBound(); lowest < t && l.yieldBetween(lowest, lowest+1, yield) {
+			l.yieldBetween(lowest+1, t, yield)
 		}
 	}
+}
+
+// yieldBetween yields the producers whose bounds are from one time and before another, and reports whether it has yielded all.
+func (l *Ledger) yieldBetween(from, to event.Time, yield func(*Producer) bool) bool {
+	var some boundHeap
+	for slot, bound := range l.bounds {
+		if from <= bound && bound < to {
+			some = append(some, bounded{bound, l.minimum[slot]})
+		}
+	}
+	for heap.Init(&some); len(some) > 0 && yield(some[0].Producer); {
+		heap.Pop(&some)
+	}
+	return len(some) == 0
 }
 
 func (l *Ledger) joinMinimum(p *Producer) {

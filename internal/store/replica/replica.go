@@ -31,10 +31,11 @@ import (
 )
 
 const (
-	maxCalls      = 4096 // queued by Do; more wait
-	maxInbox      = 64   // messages and finished jobs; more wait
-	maxAsks       = 16   // queued by Call and Barrier; more wait, so that they cannot crowd out the hosts either
-	maxBatch      = 256  // inputs between two turns of work
+	maxCalls      = 4096                  // queued by Do; more wait
+	maxInbox      = 64                    // messages and finished jobs; more wait
+	maxAsks       = 16                    // queued by Call and Barrier; more wait, so that they cannot crowd out the hosts either
+	maxBatch      = 256                   // inputs between two turns of work
+	longestCalls  = 10 * time.Millisecond // between two turns of work, beyond a batch
 	soon          = 2 * time.Millisecond
 	handOverLimit = 2 * time.Second
 	repairWait    = 400 * time.Millisecond // how long a read waits for damage to be repaired
@@ -163,6 +164,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		if !onlyHosts || len(work.Jobs)+len(work.Messages) > 0 { // most turns only queue a few batches
 			r.publish(now)
 		}
+		worked := r.cfg.Clock.Now().Boot - now.Boot
 		onlyHosts = false
 		if giveUp != nil && r.core.Stop() {
 			return nil
@@ -192,8 +194,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 			return nil
 		}
 		others := r.takeQueued(r.inbox)
-		r.takeQueued(r.calls)
-		r.Wake()
+		r.takeCalls(min(worked, longestCalls))
 		others += r.takeQueued(r.asks)
 		onlyHosts = onlyHosts && others == 0
 	}
@@ -210,6 +211,13 @@ func (r *Replica) fitSegments() {
 	if v := r.current.Load(); v.Space > 0 { // it is also zero until it has been measured
 		r.Log().Fit(v.Space + v.Status.Bytes)
 	}
+}
+
+// takeCalls takes a batch of calls, and more until it has spent so long. So however costly a turn's work is, hosts get their share of the loop.
+func (r *Replica) takeCalls(share time.Duration) {
+	for until := r.cfg.Clock.Now().Boot + share; r.takeQueued(r.calls) > 0 && r.cfg.Clock.Now().Boot < until; {
+	}
+	r.Wake()
 }
 
 func (r *Replica) takeQueued(queue chan func(clock.Now)) (taken int) {

@@ -65,10 +65,7 @@ func (v *View) AppendAbsent(holders []cell.Holder, notConnected iter.Seq[*ledger
 
 // Furthest explains the producer with the lowest bound, if there is one.
 func (v *View) Furthest() (h cell.Holder) {
-	if len(v.Applied.Minimum()) == 0 {
-		return h
-	}
-	for p := range v.Applied.Behind(v.Applied.LowestBound() + 1) {
+	for p := range v.Applied.ByBound() {
 		h = v.Explain(p)
 		h.Remedy = v.remedy(h)
 		break
