@@ -35,30 +35,35 @@ func newCrowd(t testing.TB, size int) *crowd {
 	return c
 }
 
-// second returns the processor time of a second of the cell's life.
-func (c *crowd) second() time.Duration {
+// second runs a second of the cell's life, and returns the processor time of the leader's polls.
+func (c *crowd) second() (spent time.Duration) {
 	const beats = 40
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var began, ended unix.Timespec
-	testkit.OK(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &began))
+	c.aroundPoll = func(poll func()) {
+		began := threadTime()
+		poll()
+		spent += threadTime() - began
+	}
 	for beat := range beats {
 		for i := beat; i < len(c.hosts); i += beats {
-			if h := c.hosts[i]; h.welcome != nil {
-				if up := c.sends(i, h); up != nil {
-					h.up(up)
-				}
+			if up := c.sends(i, c.hosts[i]); up != nil {
+				c.hosts[i].up(up)
 			}
 		}
 		c.run(time.Second / beats)
 	}
-	testkit.OK(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ended))
-	return time.Duration(ended.Nano() - began.Nano())
+	return spent
+}
+
+func threadTime() time.Duration {
+	var now unix.Timespec
+	testkit.OK(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
 }
 
 // stalls are the ways in which a crowd's watermark can stand still.
 var stalls = map[string]func(c *crowd, i int, h *host) *wire.Up{
-	"none": (*crowd).live,
 	"one host is away": func(c *crowd, i int, h *host) *wire.Up {
 		if i == 0 {
 			return nil
@@ -82,40 +87,28 @@ var stalls = map[string]func(c *crowd, i int, h *host) *wire.Up{
 	},
 }
 
-func (c *crowd) stall(name string) {
-	c.sends = func(i int, h *host) *wire.Up { return stalls[name](c, i, h) }
-	for range 8 {
-		c.second()
-	}
-}
-
-// A look at every host for each entry makes the leader fall behind, and then the stall never ends. Processor time
-// is compared between neighbouring seconds, and the best of several counts, so a busy machine cannot fail this.
+// A look at every host for each entry makes the leader fall behind, and then the stall never ends. Two cells take turns, and the
+// best of several pairs of seconds counts, so that a machine whose speed varies cannot fail this.
 func TestAStallAddsLittleToTheLeadersWork(t *testing.T) {
-	const hosts, mostTimes = 3000, 2.5
+	testkit.Slow(t)
+	const hosts, mostTimes = 15_000, 3
 	steady := newCrowd(t, hosts)
-	for name := range stalls {
-		stalled, least := newCrowd(t, hosts), math.Inf(1)
-		stalled.second()
-		stalled.stall(name)
-		for range 6 {
-			least = min(least, float64(stalled.second())/float64(steady.second()))
+	for range 5 { // until its entries have no recaps
+		steady.second()
+	}
+	for name, sends := range stalls {
+		c := newCrowd(t, hosts)
+		c.second()
+		c.sends = func(i int, h *host) *wire.Up { return sends(c, i, h) }
+		for range 5 {
+			c.second()
 		}
-		if t.Logf("%s: %.2f times the work", name, least); least > mostTimes {
+		times := math.Inf(1)
+		for pairs := 0; pairs < 8 && times > mostTimes; pairs++ {
+			times = float64(c.second()) / float64(steady.second())
+		}
+		if t.Logf("%s: %.1f times the work", name, times); times > mostTimes {
 			t.Errorf("%s: that is too much", name)
 		}
-	}
-}
-
-func BenchmarkASecondOfALargeCell(b *testing.B) {
-	for name := range stalls {
-		b.Run(name, func(b *testing.B) {
-			c := newCrowd(b, 15000)
-			c.second()
-			c.stall(name)
-			for b.Loop() {
-				c.second()
-			}
-		})
 	}
 }

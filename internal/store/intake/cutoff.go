@@ -22,6 +22,8 @@ const (
 	deafAfter = 1500 * time.Millisecond
 	// Choosing looks at every producer, so it is done only this often, or that often while a window waits to be cut.
 	chooseEvery, cutEvery = 100 * time.Millisecond, 20 * time.Millisecond
+	// A large cell leaves chooseEach for each producer, so that choosing takes about a tenth of the loop even when all are late.
+	chooseEach = 15 * time.Microsecond
 )
 
 // cutter is what a leader keeps for the cutoff.
@@ -62,7 +64,7 @@ const (
 func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
 	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), t.cellClock)
-	if since := now.Boot - t.cutter.chosenAt; since < cutEvery || since < chooseEvery && limit.Window(window) <= from {
+	if since := now.Boot - t.cutter.chosenAt; since < max(cutEvery, time.Duration(len(t.head.Minimum()))*chooseEach) || since < chooseEvery && limit.Window(window) <= from {
 		return event.Unset
 	}
 	t.cutter.chosenAt = now.Boot
