@@ -82,6 +82,9 @@ func (p *Producer) syncHolds() {
 		p.locked(func() {
 			close(p.holdsSynced)
 			p.holdsSynced = make(chan struct{})
+			if p.shipper.BoundIsHeld() {
+				p.sendNow.raise()
+			}
 		})
 	}
 }

@@ -68,7 +68,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		return nil, wait, nil
 	}
 	up.Running = s.answerCensus(now)
-	s.closing.sentBound(s.promised)
+	s.sentBound()
 	s.takeTurn(beat, now)
 	return up, 0, nil
 }

@@ -61,7 +61,7 @@ func (p *pacing) quiet() time.Duration { return Heartbeat + p.pace + p.resting }
 func (s *Shipper) Hurry() { s.hurried = s.own.Assigned() }
 
 // WaitsForPace reports that a commit need not be followed by Next, since its events will go with those that already wait for the pace.
-func (s *Shipper) WaitsForPace() bool { return s.plannedLive && !s.awaited() }
+func (s *Shipper) WaitsForPace() bool { return s.plannedLive && !s.awaited() && !s.closing.held }
 
 // awaited reports whether somebody waits for the unsent events to land.
 func (s *Shipper) awaited() bool {

@@ -41,13 +41,17 @@ type Cuts struct {
 	window     time.Duration
 
 	mu                sync.Mutex
-	cutoff, watermark event.Time                // of the last page
-	uncut, cut        map[event.Time]*DueWindow // by their starts
+	cutoff, watermark event.Time                    // of the last page
+	uncut, cut        map[event.Time]*DueWindow     // by their starts
+	enrolledBy        map[event.Producer]event.Time // the cutoff of the page on which each enrolled
 }
 
 // NewCuts returns a checker that reports to v.
 func NewCuts(v *Violations, window time.Duration) *Cuts {
-	return &Cuts{violations: v, window: window, uncut: map[event.Time]*DueWindow{}, cut: map[event.Time]*DueWindow{}}
+	return &Cuts{
+		violations: v, window: window, uncut: map[event.Time]*DueWindow{}, cut: map[event.Time]*DueWindow{},
+		enrolledBy: map[event.Producer]event.Time{},
+	}
 }
 
 // Page takes the next page's events, and then its cuts.
@@ -60,6 +64,11 @@ func (s *Cuts) Page(page *Summary) {
 	for _, b := range page.batches {
 		if due := max(b.earliest, b.cutoff); due < s.cutoff || b.cutoff > page.cutoff {
 			s.violations.Addf(Cutoff, "%s: an event is due at %s, on a page that takes the cutoff from %s to %s", b.Producer, due, s.cutoff, page.cutoff)
+		}
+	}
+	for _, n := range page.notices {
+		if n.Kind == cell.NoticeEnrolled {
+			s.enrolledBy[n.Producer] = page.cutoff
 		}
 	}
 	for _, w := range page.onTime {
@@ -101,13 +110,14 @@ func (s *Cuts) checkCut(c cell.Cut, page *Summary) {
 	s.cut[c.Start] = due
 }
 
-// checkNamed checks that the cut of the late events' own window named their host, at a bound and a seq before them.
-// The host may have begun another epoch since.
+// checkNamed checks that the cut of the late events' own window named their producer, at a bound and a seq before them.
+// An epoch that enrolled after that cut is excused.
 func (s *Cuts) checkNamed(late lateRun) {
-	named := s.cut[late.Start] != nil && slices.ContainsFunc(s.cut[late.Start].Passed, func(p cell.Passed) bool {
-		return p.Host == late.Host && p.Bound <= late.earliest && (p.Epoch != late.Epoch || p.LandedSeq < late.first)
+	cut := cmp.Or(s.cut[late.Start], &DueWindow{})
+	named := slices.ContainsFunc(cut.Passed, func(p cell.Passed) bool {
+		return p.Producer == late.Producer && p.Bound <= late.earliest && p.LandedSeq < late.first
 	})
-	if !named {
+	if !named && s.enrolledBy[late.Producer] < late.Start.Add(s.window) {
 		s.violations.Addf(Cutoff, "%s: seq %d, at %s, landed after its window was cut, and the cut does not name it", late.Producer, late.first, late.earliest)
 	}
 }

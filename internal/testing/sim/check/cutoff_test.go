@@ -62,6 +62,7 @@ func TestPlantedFaultsOfTheCutoffAreCaught(t *testing.T) {
 		"was cut as complete":           func(a *absence) { a.pages[0].Cuts[1].CompleteThrough = second(2) },
 		"was cut on a page":             func(a *absence) { a.pages[1].Cuts = append(a.pages[1].Cuts, a.pages[0].Cuts[1]) },
 		"the cut does not name it":      func(a *absence) { a.pages[0].Cuts[1].Passed[0].LandedSeq++ },
+		"does not name it":              func(a *absence) { a.pages[0].Cuts[1].Passed = nil },
 		"but an event of":               func(a *absence) { a.markers[1].CompleteThrough = second(2) },
 		"and the one before it through": func(a *absence) { a.markers[1].CompleteThrough = second(0) },
 		"and its cuts through":          func(a *absence) { a.markers[2].CompleteThrough = second(2) },
