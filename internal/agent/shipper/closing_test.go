@@ -56,3 +56,34 @@ func TestAWindowsEndIsPromisedOnTheBeatAfterItsLastHoldEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestEventsThatCouldNotGoAtAWindowsEndDoNotWaitForThePace(t *testing.T) {
+	const step = 5 * time.Millisecond
+	for ahead := 2 * time.Second; ahead < 11*time.Second; ahead += time.Second { // which shifts the turns against the end
+		w, m := newWorld(t, 1)
+		m.pace = 900 * time.Millisecond
+		w.run(time.Second)
+		end := m.now().Wall.Window(time.Second).Add(ahead)
+		var promised event.Time
+		runUntil := func(until event.Time) {
+			for ; m.now().Wall < until; w.elapsed += step {
+				m.do(m.j.NextMark(m.now()))
+				m.store.commit()
+				m.receive()
+				up, _ := m.send()
+				promised = max(promised, event.Time(up.GetBatch().GetBound()))
+			}
+		}
+		runUntil(end.Add(-step))
+		m.s.live += maxLiveBytes // which keeps an event back, as the lack of a grant does
+		m.save(1)
+		runUntil(end.Add(300 * time.Millisecond))
+		if promised >= end {
+			t.Fatal("the bound passed an event that was not sent")
+		}
+		m.s.live -= maxLiveBytes
+		if runUntil(m.now().Wall.Add(LiveEvery + step)); promised < end {
+			t.Errorf("%v on, the event still waits", ahead)
+		}
+	}
+}

@@ -51,6 +51,7 @@ type process struct {
 
 	notesMu   sync.Mutex
 	ready     bool
+	prepared  float64             // the share of its preparation that is done
 	loads     map[int]*actor.Load // the last of each life
 	farewells map[string]uint64   // by host, the events of its actor.Farewell notes
 }
@@ -198,6 +199,7 @@ func (p *process) watch(l *life, number int, notes io.Reader) {
 			break
 		}
 		p.notesMu.Lock()
+		p.prepared = max(p.prepared, note.Prepared)
 		if p.ready = p.ready || note.Ready; note.Load != nil {
 			p.loads[number] = note.Load
 		}

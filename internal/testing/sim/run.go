@@ -323,6 +323,7 @@ func (r *run) prepare(ctx context.Context) error {
 		b.start(ctx)
 	}
 	if r.Start != event.Unset {
+		r.background.Go(func() { r.warnIfLate(ctx) })
 		return r.awaitGroups(ctx, -r.elapsed()-settle, "getting ready before the start, which must be later", (*process).isReady)
 	}
 	if err := r.awaitGroups(ctx, patience, "enrolling and writing backlogs", (*process).isReady); err != nil {

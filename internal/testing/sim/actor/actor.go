@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -75,6 +76,7 @@ type Order struct {
 // Note is what a process tells its parent. It has one of these.
 type Note struct {
 	Ready     bool       `json:",omitzero"` // the hosts have enrolled and written their backlogs
+	Prepared  float64    `json:",omitzero"` // until then, the share of that work which is done
 	Load      *Load      `json:",omitzero"`
 	Closed    *Closed    `json:",omitzero"`
 	Part      *Part      `json:",omitzero"`
@@ -127,6 +129,8 @@ type actor struct {
 	mu    sync.Mutex
 	order Order
 	nets  map[*fault.Net]bool // true while a host with a backlog is still away
+
+	prepared atomic.Int64 // the work that the hosts have done before live load, in events of backlog
 
 	outMu sync.Mutex
 	out   *json.Encoder

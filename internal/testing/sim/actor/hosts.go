@@ -28,6 +28,8 @@ import (
 const (
 	// backlogBatch is the size of block that an agent makes of its events while it is cut off.
 	backlogBatch = 1 << 15
+	// Enrolling a host takes about as long as writing so many events of backlog.
+	enrolWork = 5000
 	// A group that may be killed reports its latencies this often, so that few are lost with it.
 	loadNoteEvery   = 500 * time.Millisecond
 	loadNotePerHost = 10 * time.Millisecond // a large group reports less often, since it merges each host's histogram
@@ -54,6 +56,9 @@ func (a *actor) hosts(ctx context.Context) error {
 			present = append(present, hosts[i])
 		}
 	}
+	preparing, prepared := context.WithCancel(ctx)
+	defer prepared()
+	go a.noteProgress(preparing, present)
 	if err := each(ctx, present, len(hosts), (*host).open); err != nil {
 		return err
 	}
@@ -64,6 +69,7 @@ func (a *actor) hosts(ctx context.Context) error {
 			return err
 		}
 	}
+	prepared()
 	a.note(Note{Ready: true})
 	select {
 	case <-a.live:
@@ -91,6 +97,17 @@ func (a *actor) hosts(ctx context.Context) error {
 			}
 			return err
 		}
+	}
+}
+
+// noteProgress tells the parent how far the hosts are with enrolling and writing their backlogs, until ctx ends.
+func (a *actor) noteProgress(ctx context.Context, hosts []*host) {
+	work := 1.0
+	for _, h := range hosts {
+		work += enrolWork + h.BacklogRate*a.Workload.Backlog.Span.Seconds()
+	}
+	for fault.Sleep(ctx, time.Second) == nil {
+		a.note(Note{Prepared: min(float64(a.prepared.Load())/work, 0.99)})
 	}
 }
 
@@ -199,6 +216,7 @@ func (h *host) open(ctx context.Context) error {
 	if err := h.agent.WaitEnrolled(ctx); err != nil {
 		return err
 	}
+	h.prepared.Add(enrolWork)
 	if err := h.awaitPromise(ctx); err != nil || !h.Backlogged {
 		return err
 	}
@@ -225,6 +243,7 @@ func (h *host) writeBacklog(ctx context.Context) error {
 			return fmt.Errorf("writing its backlog: %w", err)
 		}
 		h.backlog += uint64(len(batch))
+		h.prepared.Add(int64(len(batch)))
 	}
 	h.scratch = nil
 	h.lifecycle.Free()
