@@ -97,6 +97,7 @@ type Config struct {
 
 	patience, deference time.Duration // for tests
 	silence             time.Duration // likewise: how long a source has to answer before it counts as silent
+	pourBytes           int           // likewise: how much of the transcript is worth writing before a close
 	noTrails            bool          // likewise: every hidden renew comes from its cell, as after a restart
 	neverSaves          bool          // likewise: no checkpoint comes with a close or follows it, as when release 0.4 was killed
 }

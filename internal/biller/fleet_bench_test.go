@@ -7,6 +7,7 @@ import (
 	"flag"
 	"io"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -42,6 +43,8 @@ func BenchmarkFleet(b *testing.B) {
 		{name: "held", window: short, every: every, absence: time.Hour, byTenant: true},
 		{name: "behind", window: short, every: every, absence: 40 * time.Second, byTenant: true, behind: true},
 		{name: "short-killed", window: short, every: every, killed: fleetBeat},
+		{name: "killed-distant", window: short, every: every, distant: true, killed: fleetBeat, live: 2 * short},
+		{name: "frozen-distant", window: short, every: every, distant: true, frozen: true, live: 2 * short},
 		{name: "killed", window: 2 * time.Minute, every: 25 * time.Second, plain: true, killed: fleetBeat},
 	} {
 		b.Run(c.name, c.run)
@@ -59,6 +62,7 @@ type fleetCase struct {
 	absence  time.Duration // for which a host holds the watermark, from the start of the live part
 	behind   bool          // whether the live part is a minute long and has all landed, so that the close is the time to catch up
 	killed   time.Duration // if set, the biller is killed so long before the last window ends, and restarted at once
+	frozen   bool          // whether there is a standby, and the leader freezes in its last commit
 	// beside, if set, adds other load to the biller.
 	beside func(context.Context, *fleetClock, *Config) (report func(*testing.B))
 }
@@ -142,10 +146,36 @@ func (c fleetCase) run(b *testing.B) {
 		}
 	}
 	config.OnClosedEarly = func(closed billing.Progress) { config.OnClosed(event.Unset, closed.Through) }
+	if c.frozen {
+		defer leadUntilFrozen(b, config, sources, end)()
+		<-f.warmed
+	}
 	for ctx.Err() == nil {
 		if err := run(ctx, config, sources); ctx.Err() == nil && !errors.Is(err, errKilled) {
 			b.Fatal(err)
 		}
+	}
+}
+
+// leadUntilFrozen runs a biller that freezes just before it commits the window that ends at a time, with the head locked.
+func leadUntilFrozen(b *testing.B, config Config, sources []source, end event.Time) (wait func()) {
+	f, dsn := &freezer{statement: "INSERT INTO windows", thaw: make(chan struct{})}, testkit.Must(url.Parse(config.DB))
+	server, onWatermark := dsn.Host, config.OnWatermark
+	dsn.Host = forward(b, f, func() (string, string) { return "tcp", server })
+	config.DB = dsn.String()
+	ctx, stop := context.WithCancel(b.Context())
+	config.OnWatermark = func(t event.Time) {
+		onWatermark(t)
+		if f.armed.Store(t >= end); f.frozen.Load() {
+			<-ctx.Done() // so that it uses no CPU
+		}
+	}
+	var running sync.WaitGroup
+	running.Go(func() { _ = run(ctx, config, sources) }) // a failure shows in the closes
+	return func() {
+		stop()
+		close(f.thaw)
+		running.Wait()
 	}
 }
 

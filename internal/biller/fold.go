@@ -22,6 +22,7 @@ type folding struct {
 	base  *core.Checkpoint // when the pass began; may be nil
 	since event.Time       // where the checkpoint that it began from ends
 	feeds []*feed
+	lives []uint64 // by slot; 0 until the cell has given a page
 	pacer pacer
 
 	announced bool // the first window
@@ -40,7 +41,7 @@ type feed struct {
 }
 
 func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since event.Time) *folding {
-	s := &folding{pass: p, Intake: intake, base: base, since: since, pacer: pacer{window: p.window}}
+	s := &folding{pass: p, Intake: intake, base: base, since: since, pacer: pacer{window: p.window}, lives: make([]uint64, len(p.pin.Cells))}
 	for range p.pin.Cells {
 		s.feeds = append(s.feeds, &feed{room: semaphore.NewWeighted(p.queuedEvents()), pages: make(chan *reader.Page, queuedPages)})
 	}
@@ -136,6 +137,7 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 			s.tails[i].folded(n, pages[i][n-1].Cursor)
 		}
 		for _, page := range pages[i] {
+			s.lives[i] = page.Cursor.Life
 			page.Release()
 		}
 	}
@@ -171,6 +173,7 @@ func (s *folding) report() {
 	const stallLogInterval = time.Minute
 	low, now := s.Low(), time.Now()
 	s.low.Store(int64(low))
+	s.recorder.Reach(low, s.lives)
 	s.latest.Store(int64(s.Latest()))
 	if watermark := s.LowWatermark(); watermark > s.watermark {
 		if s.watermark = watermark; s.OnWatermark != nil {

@@ -2,11 +2,14 @@ package biller
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // sender passes one of a connection's requests on to the server, when and as far as it likes.
@@ -14,22 +17,37 @@ type sender func(request []byte, server io.Writer)
 
 // sendingBy returns a URL that leads to dsn, with a new sender for each connection.
 func sendingBy(t *testing.T, dsn string, newSender func() sender) string {
-	return startProxy(t, dsn, func(client net.Conn, socket string) {
-		defer func() { _ = client.Close() }()
-		server, err := net.Dial("unix", socket)
+	return startProxy(t, dsn, func(client net.Conn, socket string) { carry(client, "unix", socket, newSender()) })
+}
+
+// forward returns an address that leads each connection to wherever a function then says. It may have a freezer.
+func forward(t testing.TB, f *freezer, to func() (network, address string)) string {
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			network, address := to()
+			go carry(client, network, address, cmp.Or(f, new(freezer)).newSender())
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func carry(client net.Conn, network, address string, send sender) {
+	defer func() { _ = client.Close() }()
+	server, err := net.Dial(network, address)
+	if err != nil {
+		return
+	}
+	defer func() { _ = server.Close() }()
+	go func() { _, _ = io.Copy(client, server); _ = client.Close() }()
+	for buffer := make([]byte, 1<<16); ; {
+		n, err := client.Read(buffer)
 		if err != nil {
 			return
 		}
-		defer func() { _ = server.Close() }()
-		go func() { _, _ = io.Copy(client, server); _ = client.Close() }()
-		for send, buffer := newSender(), make([]byte, 1<<16); ; {
-			n, err := client.Read(buffer)
-			if err != nil {
-				return
-			}
-			send(buffer[:n], server)
-		}
-	})
+		send(buffer[:n], server)
+	}
 }
 
 // freezer makes a biller look frozen to PostgreSQL: from some moment on, none of its connections sends anything.

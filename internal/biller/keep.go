@@ -93,7 +93,8 @@ func (c *closing) flushTranscript(from event.Time) (cut transcript.Cut, whole bo
 	c.pouring.Lock()
 	defer c.pouring.Unlock()
 	if cut, whole = c.recorder.Flush(from, c.closer.Book().Store().NewFile); whole {
-		c.writer.addTranscript(cut.Pages)
+		c.writer.addTranscript(cut.Pages, nil)
+		c.recorder.Limit(c.stagedBytes()) // now that it has let go of what it held as a standby
 	}
 	return cut, whole
 }

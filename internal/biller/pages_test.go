@@ -38,7 +38,7 @@ func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T)
 func TestBug3026TheTranscriptGoesOutDuringACheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streams, state, file, pages = 8, 1, 2, 10
-		p := &pass{biller: &biller{Config: Config{Memory: DefaultMemory}}, recorder: transcript.NewRecorder(1, minute(0), 2*transcript.PageBytes)}
+		p := &pass{biller: &biller{Config: Config{Memory: DefaultMemory}}, recorder: transcript.NewRecorder(1, minute(0), 2*transcript.PageBytes, transcript.PageBytes)}
 		w := &writer{biller: p.biller, ctx: t.Context(), changed: make(chan struct{}), leads: true}
 		for last := range int64(2 * streams) {
 			testkit.Check(t, w.forBook().Put([]history.Page{{File: state, Last: last, Data: make([]byte, leastBatch)}}))

@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,7 +183,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	if saved.Checkpoint != nil {
 		since = max(since, saved.Checkpoint.Through())
 	}
-	p.recorder = transcript.NewRecorder(rand.Int64(), since, p.stagedBytes())
+	p.recorder = transcript.NewRecorder(rand.Int64(), since, p.stagedBytes(), cmp.Or(p.pourBytes, transcript.PageBytes))
 	p.tails = p.newTails()
 	defer func() {
 		for _, t := range p.tails {
@@ -190,7 +191,10 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		}
 	}()
 	w := newWriter(writing, p, session)
-	standby := p.takeRole(w, &saved)
+	standby, err := p.takeRole(ctx, w, &saved)
+	if err != nil {
+		return err
+	}
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		err := w.run()

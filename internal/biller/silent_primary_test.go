@@ -1,8 +1,6 @@
 package biller
 
 import (
-	"io"
-	"net"
 	"net/url"
 	"sync/atomic"
 	"testing"
@@ -28,9 +26,9 @@ func TestBug3022ASilentPrimaryIsLeftOnceAnotherIsPromoted(t *testing.T) {
 			var promoted atomic.Bool
 			both := *first
 			if addresses == "two addresses" {
-				both.Host += "," + forward(t, func() (string, string) { return "unix", *second.Load() })
+				both.Host += "," + forward(t, nil, func() (string, string) { return "unix", *second.Load() })
 			} else {
-				both.Host = forward(t, func() (string, string) {
+				both.Host = forward(t, nil, func() (string, string) {
 					if promoted.Load() {
 						return "unix", *second.Load()
 					}
@@ -61,23 +59,4 @@ func TestBug3022ASilentPrimaryIsLeftOnceAnotherIsPromoted(t *testing.T) {
 			checkBills(t, copied, h, billingtest.Start)
 		})
 	}
-}
-
-// forward returns an address that leads each connection to wherever a function then says.
-func forward(t *testing.T, to func() (network, address string)) string {
-	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go func() {
-				defer func() { _ = client.Close() }()
-				network, address := to()
-				if server, err := net.Dial(network, address); err == nil {
-					go func() { _, _ = io.Copy(server, client); _ = server.Close() }()
-					_, _ = io.Copy(client, server)
-				}
-			}()
-		}
-	}()
-	return listener.Addr().String()
 }

@@ -61,13 +61,18 @@ func (p *pass) noteStandby(standby bool) {
 }
 
 // takeRole returns nil and has the writer lead, unless another biller does.
-func (p *pass) takeRole(w *writer, saved *core.Saved) *standby {
+func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*standby, error) {
 	if p.vigil.View().Silent || w.session.Leader() == w.session.Name() {
+		left, err := w.inheritance(ctx)
+		if err != nil {
+			return nil, err
+		}
 		p.vigil.Need(nil)
-		w.lead()
+		w.lead(left)
 		p.noteStandby(false)
-		return nil
+		return nil, nil
 	}
+	p.recorder.Limit(2 * p.stagedBytes()) // its writer holds no transcript
 	p.Log.Info("standing by, as another biller is closing the windows")
 	p.noteStandby(true)
 	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
@@ -75,7 +80,7 @@ func (p *pass) takeRole(w *writer, saved *core.Saved) *standby {
 		s.inherited = slices.DeleteFunc(last.State.Files(), func(file int64) bool { return file == last.File || file == last.Ledger })
 	}
 	w.inherited = s.inherited
-	return s
+	return s, nil
 }
 
 // watchLead returns ErrOvertaken once the database has lost the leader's commits, or has another leader.
@@ -172,7 +177,10 @@ func (c *closing) takeOver(why string) error {
 	if err := c.follow(); err != nil {
 		return err
 	}
-	err := c.ask(w.ctx, w.session.Touch) // the vigil ends a frozen commit that is in the way
+	left, err := w.inheritance(w.ctx)
+	if err == nil {
+		err = c.ask(w.ctx, w.session.Touch) // the vigil ends a frozen commit that is in the way
+	}
 	if errors.Is(err, billdb.ErrOvertaken) {
 		return nil
 	}
@@ -182,7 +190,7 @@ func (c *closing) takeOver(why string) error {
 	c.Log.Info("took over the billing", "why", why, "closed_through", c.closed.Whole)
 	c.standby = nil
 	c.noteStandby(false)
-	w.lead()
+	w.lead(left)
 	return c.recallFindings(w.ctx)
 }
 

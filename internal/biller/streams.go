@@ -6,6 +6,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
 
 // The writer's pages go to the database on several streams, beside the commits. The transcript goes first, since
@@ -113,11 +115,13 @@ func (w *writer) stream(ctx context.Context, store *billdb.Streams, number int) 
 	for {
 		var queue *pageQueue
 		var batch []*queuedPage
+		var progress *transcript.Progress
 		err := w.update(ctx, func() bool {
 			queue = w.dueQueue(streams)
 			return queue != nil
 		}, func() {
 			batch = queue.take(min(most, max(queue.waitingBytes/streams, leastBatch)))
+			progress = w.storedProgress()
 		})
 		if err != nil {
 			return err
@@ -126,7 +130,7 @@ func (w *writer) stream(ctx context.Context, store *billdb.Streams, number int) 
 		if err != nil {
 			return err
 		}
-		if err := w.ask(ctx, func(ctx context.Context) error { return store.Put(ctx, number, pages) }); err != nil {
+		if err := w.ask(ctx, func(ctx context.Context) error { return store.Put(ctx, number, pages, progress) }); err != nil {
 			return err
 		}
 		w.own.noteCommitted(pages)
@@ -151,11 +155,15 @@ func (w *writer) gather(batch []*queuedPage) (pages []history.Page, err error) {
 	return pages, nil
 }
 
-func (w *writer) addTranscript(pages []history.Page) {
+// addTranscript queues some pages. The progress, which may be nil, holds once they are stored.
+func (w *writer) addTranscript(pages []history.Page, progress *transcript.Progress) {
+	queued := make([]*queuedPage, len(pages))
 	_ = w.update(w.ctx, nil, func() {
-		for _, page := range pages {
-			w.transcript.add(&queuedPage{Page: page})
+		for i, page := range pages {
+			queued[i] = &queuedPage{Page: page}
+			w.transcript.add(queued[i])
 		}
+		w.poured = append(w.poured, pouredProgress{progress, queued})
 	})
 }
 
@@ -166,14 +174,21 @@ func (w *writer) transcriptBytes() int {
 	return w.transcript.inMemory
 }
 
-// awaitTranscript returns a function that waits until the database has the transcript as far as it goes now.
-func (w *writer) awaitTranscript() func(context.Context) error {
+// awaitTranscript returns a function that waits until the database has the transcript of a checkpoint, which may be nil.
+func (w *writer) awaitTranscript(c *core.Checkpoint) func(context.Context) error {
+	if c == nil || c.Transcript == nil {
+		return nil
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	pages := slices.Concat(w.transcript.taken, w.transcript.waiting)
+	pages := slices.DeleteFunc(slices.Concat(w.transcript.taken, w.transcript.waiting), func(page *queuedPage) bool {
+		return !transcript.Has(c.Transcript.Stretches, page.File, page.Last)
+	})
 	return func(ctx context.Context) error {
-		return w.update(ctx, func() bool {
-			return !slices.ContainsFunc(pages, func(page *queuedPage) bool { return !page.stored })
-		}, nil)
+		return w.update(ctx, func() bool { return areStored(pages) }, nil)
 	}
+}
+
+func areStored(pages []*queuedPage) bool {
+	return !slices.ContainsFunc(pages, func(page *queuedPage) bool { return !page.stored })
 }

@@ -61,6 +61,8 @@ type writer struct {
 	checkpoints []queuedCheckpoint // until they are committed
 	tenants     [][]string         // likewise
 	transcript  pageQueue
+	poured      []pouredProgress     // see inherit.go
+	progress    *transcript.Progress // likewise
 	state       pageQueue
 	spool       spool
 	hasClosed   bool // a window or a part
@@ -166,8 +168,9 @@ func (w *writer) awaitStaged() error { return w.update(w.ctx, w.isStored, nil) }
 // finish has run return once the queues are empty.
 func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
 
-// lead lets the writer begin to commit.
-func (w *writer) lead() {
+// lead lets the writer begin to commit. It takes the inheritance.
+func (w *writer) lead(left *transcript.Progress) {
+	w.recorder.Inherit(left)
 	w.lastLead.Store(w.session.Lead())
 	_ = w.update(w.ctx, nil, func() { w.leads = true })
 }
@@ -302,9 +305,6 @@ func (w *writer) checkpointAfter(windows int) (next *core.Checkpoint) {
 
 func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core.Window) error {
 	asked, savesBook := time.Now(), write.Checkpoint != nil
-	if len(write.Windows) > 0 {
-		write.Await = w.awaitTranscript()
-	}
 	if w.neverSaves && w.hasClosed {
 		write.Checkpoint = nil
 	}
@@ -317,6 +317,7 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 	} else {
 		write.Checkpoint = w.checkpointAfter(len(write.Windows))
 	}
+	write.Await = w.awaitTranscript(write.Checkpoint)
 	base, began := w.session.Base(), time.Now()
 	err = w.ask(ctx, func(ctx context.Context) error {
 		if len(write.Windows) > 0 {

@@ -2,6 +2,7 @@ package billdb
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
 
 // The pages of the state and the transcript are written on streams: sequences of transactions that leave the head alone, and so
@@ -20,9 +22,11 @@ import (
 // the streams would wait for each other there. A Session's first commit takes all the
 // streams, and fails if any has moved since the Session last looked. So the Session knows every file, and no other can add one. Each
 // later commit fails if a stream has gone back, as in a failover. So no checkpoint names a page that has been lost.
+// Column progress has a transcript.Progress whose pages the writer has stored.
 const (
 	streamCount  = 8
-	streamsTable = `CREATE TABLE page_streams (stream INTEGER PRIMARY KEY, writer TEXT NOT NULL DEFAULT '', sent BIGINT NOT NULL DEFAULT 0);
+	streamsTable = `CREATE TABLE page_streams (stream INTEGER PRIMARY KEY, writer TEXT NOT NULL DEFAULT '', sent BIGINT NOT NULL DEFAULT 0,
+	progress TEXT NOT NULL DEFAULT 'null');
 INSERT INTO page_streams (stream) VALUES (0), (1), (2), (3), (4), (5), (6), (7); INSERT INTO row_counts VALUES ('page_streams', 8)`
 )
 
@@ -76,10 +80,10 @@ func (s *Streams) Limits() (streams, bytes int) {
 	return streamCount, 8 << 20
 }
 
-// Put stores some pages for good. Calls may overlap if they are for different streams.
+// Put stores some pages for good, and notes a Progress of earlier ones, or nil. Calls may overlap if they are for different streams.
 // After a failure, the stream's next call must have the same pages.
-func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page) error {
-	const advance = "UPDATE page_streams SET sent = sent + $4 WHERE stream = $1 AND writer = $2 AND sent = $3 RETURNING stream"
+func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page, progress *transcript.Progress) error {
+	const advance = "UPDATE page_streams SET sent = sent + $4, progress = $5 WHERE stream = $1 AND writer = $2 AND sent = $3 RETURNING stream"
 	s.mu.Lock()
 	sent, doubtful := s.sent[stream], s.doubtful[stream]
 	s.doubtful[stream] = true
@@ -96,7 +100,7 @@ func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page) err
 			if err := s.db.insert(ctx, tx, rows); err != nil {
 				return err
 			}
-			return tx.require(ctx, 1, errSwap, advance, stream, s.name, sent, len(pages))
+			return tx.require(ctx, 1, errSwap, advance, stream, s.name, sent, len(pages), jsonText(progress))
 		})
 	}
 	if errors.Is(err, errSwap) {
@@ -144,11 +148,34 @@ func (s *Streams) takeFiles() []int64 {
 	return slices.Sorted(maps.Keys(s.files))
 }
 
+// LeftTranscript returns the furthest Progress that the Leader has noted, if the database still has its pages, or else nil.
+func (s *Session) LeftTranscript(ctx context.Context) (furthest *transcript.Progress, err error) {
+	noted, err := all(ctx, s.db.sql, "SELECT progress FROM page_streams WHERE writer = $1", []any{s.writer}, func(rows *sql.Rows) (p *transcript.Progress, err error) {
+		err = rows.Scan(asJSON{&p})
+		return p, err
+	})
+	for _, p := range noted {
+		if p != nil && (furthest == nil || p.Through > furthest.Through) {
+			furthest = p
+		}
+	}
+	if furthest == nil {
+		return nil, err
+	}
+	for _, f := range furthest.Files { // the Leader sweeps a transcript that it has had to give up
+		var found int64
+		if err := s.db.sql.QueryRowContext(ctx, "SELECT count(*) FROM pages WHERE file = $1 AND last < $2", f.Number, f.Pages).Scan(&found); err != nil || found < f.Pages {
+			return nil, err
+		}
+	}
+	return furthest, nil
+}
+
 // holdStreams is the part of a commit that takes the streams, or else checks that they have lost nothing.
 func (s *Session) holdStreams(ctx context.Context, tx *transaction) error {
 	if s.streams == nil {
 		seen, args := s.sent.byStream(1)
-		take := "UPDATE page_streams SET writer = $1 WHERE sent = " + seen + " RETURNING stream"
+		take := "UPDATE page_streams SET writer = $1, progress = 'null' WHERE sent = " + seen + " RETURNING stream"
 		return tx.require(ctx, streamCount, errSwap, take, append([]any{s.name}, args...)...)
 	}
 	query, args := s.streams.selectLost()

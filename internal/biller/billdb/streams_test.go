@@ -58,10 +58,10 @@ func TestACommitVouchesForEveryPageThatItsSessionHasStored(t *testing.T) {
 func (b *streamer) put(t *testing.T, stream int, file int64, losesAnswer bool) error {
 	pages, streams := []history.Page{history.NewPage(file, 0, history.End, nil)}, b.Streams()
 	before := streams.sent
-	err := streams.Put(t.Context(), stream, pages)
+	err := streams.Put(t.Context(), stream, pages, nil)
 	if err == nil && losesAnswer {
 		streams.sent, streams.doubtful[stream] = before, true
-		testkit.Check(t, streams.Put(t.Context(), stream, pages))
+		testkit.Check(t, streams.Put(t.Context(), stream, pages, nil))
 	}
 	if err == nil {
 		b.stored = append(b.stored, file)

@@ -37,15 +37,16 @@ func (c *Checkpoint) transcript() Transcript {
 
 // Ending takes a checkpoint to the end of a window, if that has reached a time in the same lives of the cells.
 type Ending struct {
-	from     event.Time
-	position Checkpoint // with no State
-	stretch  transcript.Stretch
+	from      event.Time
+	position  Checkpoint // with no State
+	stretches []transcript.Stretch
 }
 
 // Ending returns that of the window which has just been admitted, given a Cut made since.
 func (c *Closer) Ending(cut transcript.Cut) *Ending {
-	cut.Stretch.Through = c.book.AsOf
-	return &Ending{cut.From, *c.position(), cut.Stretch}
+	last := slices.IndexFunc(cut.Stretches, func(s transcript.Stretch) bool { return s.Through >= c.book.AsOf })
+	cut.Stretches[last].Through = c.book.AsOf
+	return &Ending{cut.From, *c.position(), cut.Stretches[:last+1]}
 }
 
 // Files lists those that the Ending needs. It may be nil.
@@ -53,7 +54,7 @@ func (e *Ending) Files() []int64 {
 	if e == nil {
 		return nil
 	}
-	return transcript.Numbers(e.stretch)
+	return transcript.Numbers(e.stretches...)
 }
 
 // InLivesOf reports whether no cell has been recovered since a checkpoint.
@@ -67,7 +68,12 @@ func (c *Checkpoint) Meets(e *Ending) bool {
 // Extended returns the checkpoint at the end of a later window.
 func (c *Checkpoint) Extended(e *Ending) *Checkpoint {
 	next, was := e.position, c.transcript()
-	next.State, next.Transcript = c.State, &Transcript{was.Tallies, transcript.Since(transcript.Append(was.Stretches, e.stretch), c.AsOf)}
+	for _, s := range e.stretches {
+		if s.Through > c.Through() {
+			was.Stretches = transcript.Append(was.Stretches, s)
+		}
+	}
+	next.State, next.Transcript = c.State, &Transcript{was.Tallies, transcript.Since(was.Stretches, c.AsOf)}
 	return &next
 }
 
@@ -98,6 +104,7 @@ func (c *Closer) replay(from *Checkpoint) (*Checkpoint, error) {
 func (c *Closer) replayStretch(stretch transcript.Stretch) error {
 	folder := c.book.Folder()
 	defer folder.Discard()
+	folder.Cut(stretch.Through)
 	for slot, closed := range c.recovered {
 		folder.Recovered(slot, closed)
 	}

@@ -21,20 +21,24 @@ const (
 
 // Recorder copies batches as they are folded, for as long as that is cheap. It is safe for concurrent use.
 type Recorder struct {
-	id       int64
-	maxBytes int
-	filled   chan struct{} // tells that it holds a whole page
+	id        int64
+	pourBytes int
+	filled    chan struct{} // tells that it holds so many bytes
 
-	mu      sync.Mutex
-	from    event.Time // it has every event that it was given with this time or a later one
-	latest  event.Time // of all that it was given
-	files   []File     // that have its earlier batches
-	cut     []File     // of the last Cut, until SkipTo
-	ended   bool       // whether the last of those takes no more pages
-	next    int64      // the number for its next file, or 0
-	held    []heldPage // its later batches
-	bytes   int        // of those
-	encoder Encoder
+	mu        sync.Mutex
+	maxBytes  int
+	from      event.Time // it has every event that it was given with this time or a later one
+	latest    event.Time // of all that it was given
+	reached   event.Time // it has been given every event before this time
+	lives     []uint64   // as in Progress
+	inherited *Progress  // which ends where it begins
+	files     []File     // that have its earlier batches
+	cut       []int64    // the files of the last Cut, until SkipTo
+	ended     bool       // whether the last of those takes no more pages
+	next      int64      // the number for its next file, or 0
+	held      []heldPage // its later batches
+	bytes     int        // of those
+	encoder   Encoder
 }
 
 type heldPage struct {
@@ -53,13 +57,13 @@ func release(content []byte) {
 	}
 }
 
-// NewRecorder returns one that will be given every event from a time on, and holds at most so many bytes.
-// No other Recorder of the database may have its id.
-func NewRecorder(id int64, from event.Time, maxBytes int) *Recorder {
-	return &Recorder{id: id, from: from, maxBytes: maxBytes, filled: make(chan struct{}, 1)}
+// NewRecorder returns one that will be given every event from a time on, and holds at most maxBytes.
+// From pourBytes on, those are worth a Pour. No other Recorder of the database may have its id.
+func NewRecorder(id int64, from event.Time, maxBytes, pourBytes int) *Recorder {
+	return &Recorder{id: id, from: from, maxBytes: maxBytes, pourBytes: pourBytes, filled: make(chan struct{}, 1)}
 }
 
-// AwaitPage returns once an Add has left a whole page or more to Pour. It reports false if ctx ends first.
+// AwaitPage returns once an Add has left enough to Pour. It reports false if ctx ends first.
 func (r *Recorder) AwaitPage(ctx context.Context) bool {
 	select {
 	case <-r.filled:
@@ -69,7 +73,7 @@ func (r *Recorder) AwaitPage(ctx context.Context) bool {
 	}
 }
 
-// Add takes the batches of a fold. If it cannot keep them, it begins again after them.
+// Add takes the batches of a fold. If they do not fit, it lets go of the oldest. If it cannot copy them, it begins again after them.
 func (r *Recorder) Add(batches []billing.Batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -79,7 +83,7 @@ func (r *Recorder) Add(batches []billing.Batch) {
 	if r.latest >= r.from && !r.hold(batches) {
 		r.skipTo(r.latest + 1)
 	}
-	if r.bytes >= PageBytes && len(r.filled) == 0 {
+	if r.bytes >= r.pourBytes && len(r.filled) == 0 {
 		r.filled <- struct{}{}
 	}
 }
@@ -96,11 +100,47 @@ func (r *Recorder) hold(batches []billing.Batch) (all bool) {
 		page := &r.held[len(r.held)-1]
 		had := len(page.content)
 		page.content, page.latest = AppendBatch(page.content, &b), max(page.latest, b.Highest)
-		if r.bytes += len(page.content) - had; r.bytes > r.maxBytes {
-			return false
+		for r.bytes += len(page.content) - had; r.bytes > r.maxBytes; {
+			last := r.held[0].latest
+			for _, f := range r.files {
+				last = max(last, f.Latest)
+			}
+			r.skipTo(last + 1)
 		}
 	}
 	return true
+}
+
+// Limit replaces maxBytes.
+func (r *Recorder) Limit(maxBytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.maxBytes = maxBytes
+}
+
+// Reach notes that it has been given every event before a time, from cells in some lives.
+func (r *Recorder) Reach(t event.Time, lives []uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reached, r.lives = t, slices.Clone(lives)
+	r.checkInherited()
+}
+
+// checkInherited lets go of what it has inherited, if that leaves a gap or a cell has been recovered since.
+func (r *Recorder) checkInherited() {
+	if p := r.inherited; p != nil && (r.from > p.Through || !mayBeSame(p.Lives, r.lives)) {
+		r.inherited = nil
+	}
+}
+
+// Inherit has the Recorder go on from another's Progress, unless that is nil or leaves a gap. It must have made no page.
+func (r *Recorder) Inherit(p *Progress) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inherited = p
+	if r.checkInherited(); r.inherited != nil {
+		r.skipTo(p.Through)
+	}
 }
 
 // Encoder gives blocks to the batches that were decoded.
@@ -142,6 +182,7 @@ func (r *Recorder) SkipTo(t event.Time) {
 
 func (r *Recorder) skipTo(t event.Time) {
 	r.from = max(r.from, t)
+	r.checkInherited()
 	r.files = filesSince(r.files, t)
 	for len(r.files) == 0 && len(r.held) > 0 && r.held[0].latest < t {
 		r.bytes -= len(r.held[0].content)
@@ -159,9 +200,9 @@ func (r *Recorder) EndFile() {
 
 // Cut is what a Recorder has so far.
 type Cut struct {
-	From    event.Time     // it has every event from this time on
-	Stretch Stretch        // with no Through
-	Pages   []history.Page // those of the Stretch that no earlier Cut or Pour had
+	From      event.Time     // it has every event from this time on
+	Stretches []Stretch      // any that it has inherited, and then its own, which has no end
+	Pages     []history.Page // those of its own that no earlier Cut or Pour had
 }
 
 // Supply gives the Recorder a number for its next file, if it has none.
@@ -174,23 +215,26 @@ func (r *Recorder) Supply(newFile func() int64) {
 }
 
 // Pour turns what it holds into pages, which the caller must store. It does nothing if it needs a file and has been supplied none.
-func (r *Recorder) Pour() []history.Page {
+func (r *Recorder) Pour() (pages []history.Page, progress *Progress) {
 	r.mu.Lock()
-	var pages []history.Page
 	if r.next != 0 || !r.needsFile() {
 		pages = r.take(nil)
+		progress = &Progress{r.from, r.lives, Stretch{r.id, r.reached, slices.Clone(r.files)}}
 	}
 	r.mu.Unlock()
-	return pack(pages)
+	return pack(pages), progress
 }
 
 // Flush is Pour for the end of a window. It does nothing unless it has every event from a time on.
 func (r *Recorder) Flush(from event.Time, newFile func() int64) (cut Cut, whole bool) {
 	r.mu.Lock()
-	if whole = r.from <= from; whole {
-		pages := r.take(newFile)
-		r.cut = slices.Clone(r.files)
-		cut = Cut{r.from, Stretch{Recorder: r.id, Files: r.cut}, pages}
+	if cut.From = r.from; r.inherited != nil {
+		cut.From, cut.Stretches = r.inherited.From, []Stretch{r.inherited.Stretch}
+	}
+	if whole = cut.From <= from; whole {
+		cut.Pages = r.take(newFile)
+		cut.Stretches = append(cut.Stretches, Stretch{r.id, event.MaxTime, slices.Clone(r.files)})
+		r.cut = Numbers(cut.Stretches...)
 	}
 	r.mu.Unlock()
 	pack(cut.Pages)
@@ -229,5 +273,9 @@ func pack(pages []history.Page) []history.Page {
 func (r *Recorder) Files() []int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return append(Numbers(Stretch{Files: r.cut}, Stretch{Files: r.files}), r.next)
+	files := slices.Concat(r.cut, Numbers(Stretch{Files: r.files}), []int64{r.next})
+	if r.inherited != nil {
+		files = append(files, Numbers(r.inherited.Stretch)...)
+	}
+	return files
 }

@@ -24,12 +24,34 @@ import (
 
 const atLevel3, hasCutoff = 1 << 16, 1 << 17
 
-// Stretch is what one biller read. It has every event up to a window's end, from where the Stretch before it or the
-// saved book ends. It may have others too.
+// Stretch is what one biller read. It has every event before Through, from where the Stretch before it or the
+// saved book ends. It may have others too. Through is a window's end, unless another biller has taken over there.
 type Stretch struct {
 	Recorder int64      `json:"recorder"` // tells the billers apart
 	Through  event.Time `json:"through"`
 	Files    []File     `json:"files,omitzero"` // in order
+}
+
+// Progress is a Stretch that no checkpoint names yet. It has every event from From on, and before its Through.
+type Progress struct {
+	From  event.Time `json:"from"`
+	Lives []uint64   `json:"lives"` // that the cells were read in, or 0 for one that was not read
+	Stretch
+}
+
+// Extends reports whether the Progress goes on from a checkpoint that ends at a time, in some lives of the cells.
+func (p *Progress) Extends(through event.Time, lives []uint64) bool {
+	return p.From <= through && through < p.Through && mayBeSame(p.Lives, lives)
+}
+
+// mayBeSame reports whether no cell is known to be in different lives.
+func mayBeSame(a, b []uint64) bool {
+	for slot := range min(len(a), len(b)) {
+		if a[slot] != b[slot] && a[slot] != 0 && b[slot] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // File is the first so many pages of a file.
@@ -47,6 +69,13 @@ func Numbers(stretches ...Stretch) (numbers []int64) {
 		}
 	}
 	return numbers
+}
+
+// Has reports whether some stretches have a page.
+func Has(stretches []Stretch, file, page int64) bool {
+	return slices.ContainsFunc(stretches, func(s Stretch) bool {
+		return slices.ContainsFunc(s.Files, func(f File) bool { return f.Number == file && page < f.Pages })
+	})
 }
 
 // Append returns some stretches with one more, which may continue the last.

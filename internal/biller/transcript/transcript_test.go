@@ -17,14 +17,34 @@ func encoded(highest event.Time) billing.Batch {
 }
 
 func TestARecorderThatOverflowsBeginsAgainAfterAllThatItHasSeen(t *testing.T) {
-	r, newFile := NewRecorder(1, 10, 250), func() int64 { return 7 }
+	r, newFile := NewRecorder(1, 10, 250, PageBytes), func() int64 { return 7 }
 	r.Add([]billing.Batch{encoded(30), encoded(20), encoded(20)})
 	r.Add([]billing.Batch{encoded(40)})
 	if _, whole := r.Flush(30, newFile); whole {
 		t.Error("it claims an event that it has dropped")
 	}
-	if cut, whole := r.Flush(31, newFile); !whole || !reflect.DeepEqual(cut.Stretch.Files, []File{{7, 1, 40}}) {
-		t.Error(cut.Stretch, whole)
+	if cut, whole := r.Flush(31, newFile); !whole || !reflect.DeepEqual(cut.Stretches[0].Files, []File{{7, 1, 40}}) {
+		t.Error(cut.Stretches, whole)
+	}
+}
+
+func TestARecorderGoesOnFromAnotherOnlyWithNoGapAndInTheSameLives(t *testing.T) {
+	left := &Progress{From: 10, Lives: []uint64{1, 0}, Stretch: Stretch{Recorder: 2, Through: 32, Files: []File{{5, 1, 33}}}}
+	for pages, want := range map[event.Time]bool{3: true, 4: true, 5: false} {
+		r := NewRecorder(1, 10, 2*PageBytes+PageBytes/2, PageBytes)
+		for n := range pages {
+			batch := encoded(30 + n)
+			batch.Encoded.Block = make([]byte, PageBytes)
+			r.Add([]billing.Batch{batch})
+		}
+		r.Inherit(left)
+		if cut, whole := r.Flush(10, func() int64 { return 7 }); whole != want || whole && !reflect.DeepEqual(cut.Stretches[0], left.Stretch) {
+			t.Errorf("with the last two of %d pages, it has %v; whether that is all: %v", pages, cut.Stretches, whole)
+		}
+		r.Reach(40, []uint64{2, 1})
+		if _, whole := r.Flush(10, nil); whole {
+			t.Error("it goes on from the events of a cell's earlier life")
+		}
 	}
 }
 

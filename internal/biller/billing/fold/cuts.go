@@ -43,6 +43,12 @@ func (s *slicer) next(t event.Time) event.Time {
 // GrainAt returns the grain that has t. Every slice begins and ends where a grain does.
 func (f *Folder) GrainAt(t event.Time) (start, end event.Time) { return f.slicer.GrainAt(t) }
 
+// Cut has a slice end at a time. Nothing may have been folded yet.
+func (f *Folder) Cut(at event.Time) {
+	f.slicer.cuts = append(f.slicer.cuts, at)
+	f.slicer.owners[at] = at
+}
+
 // CutIfDue ends the latest grain now, if it has enough events. No cell has shown an event or a watermark beyond shown.
 // A biller that is behind cuts only long grains, since short ones would slow its catching up.
 func (f *Folder) CutIfDue(shown event.Time, behind bool) {

@@ -61,6 +61,7 @@ var bugs = []bug{
 	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
 	{"pages: a size is stored whole, and read with its factor", "biller/billdb/billtext/page_encode.go", "e.addSum(&sizes[i].Sum, factor)", "e.addSum(&sizes[i].Sum, 1)"},
 	{"pages: a row is divided between pieces", "biller/billdb/stage.go", "w.lines.Len()+count > LinesPerPart", "w.lines.Len() >= LinesPerPart"},
+	{"pages: a successor inherits more than was read", "biller/fold.go", "s.recorder.Reach(low, s.lives)", "s.recorder.Reach(low+1e6, s.lives)"},
 
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
 	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && sameWindows && (", "if sameWindows && ("},
@@ -362,6 +363,7 @@ var byHand = map[string]test{
 	"cutoff: a joined run has late batches":   {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"cutoff: a catalog's stride passes a cut": {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 
+	"pages: a successor inherits more than was read":          {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
 	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 	"pages: a row is divided between pieces":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 

@@ -1,0 +1,74 @@
+package biller
+
+import (
+	"context"
+	"database/sql"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// killedBefore returns a SQLite database as a kill would leave it, when the biller has read all but the pages that seal a window.
+func killedBefore(t *testing.T, config Config, h billingtest.History, end event.Time) Config {
+	var sources []source
+	for _, c := range cellsOf(h, 1) {
+		c.pages, c.pace = c.pages[:c.sealing(end)-1], 50*time.Microsecond
+		sources = append(sources, c)
+	}
+	defer testkit.Background(t, func(ctx context.Context) error {
+		if err := run(ctx, config, sources); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})()
+	time.Sleep(time.Second) // in a bubble, so all that can happen by then has
+	killed, pool := config, testkit.Must(sql.Open("sqlite", config.DB))
+	defer pool.Close()
+	killed.DB = tempDB(t).DB
+	testkit.Must(pool.Exec("VACUUM INTO $1", killed.DB))
+	return killed
+}
+
+// The second biller is killed as it closes the window, and the cells then lose it. So the third has only the transcript of the first two.
+func TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	joined := map[bool]int{} // in the middle of a window, by whether the successor stood by
+	for seed, h := range keptHistories {
+		for _, standsBy := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				defer t.Log("seed", seed, "standing by:", standsBy)
+				config := tempDB(t)
+				config.pourBytes = 1
+				end := (billingtest.Start + (h.End-billingtest.Start)*2/3).Window(h.Window)
+				config = killedBefore(t, config, h, end)
+				if db := openDB(t, config.DB); standsBy {
+					for range 2 { // only a renewal has the bubble's time
+						testkit.Check(t, db.Roster().Renew(t.Context(), testkit.Must(db.Leader(t.Context())), nil))
+					}
+				}
+				config = killedAtClose(t, config, h, end)
+				killed := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved()
+				endsWithin := func(s transcript.Stretch) bool { return s.Through != s.Through.Window(h.Window) }
+				if kept := killed.Checkpoint.Transcript; kept != nil && slices.ContainsFunc(kept.Stretches, endsWithin) {
+					joined[standsBy]++
+				}
+				var recovered []source
+				for _, c := range cellsOf(h, 2) {
+					recovered = append(recovered, lacking{c, end})
+				}
+				billSources(t, config, recovered, h.End)
+				checkBills(t, config.DB, h, min(billingtest.Start, killed.FirstWindow))
+			})
+		}
+	}
+	if t.Log(joined); joined[true] == 0 || joined[false] == 0 {
+		t.Error("too few transcripts were joined")
+	}
+}
