@@ -260,6 +260,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1361](1361-invoices-are-compared.md): Final invoices are compared with what was sent.
 - [1362](1362-delivery-after-a-setback.md): Delivery after the billing database has gone back.
 - [1420](1420-pages-go-beside-the-commits.md): The state and the transcript go beside the commits.
+- [1421](1421-bills-are-packed-pages.md): PostgreSQL's bills are packed pages, which the views read.
+- [1422](1422-a-successor-inherits-the-transcript.md): A successor inherits the leader's transcript.
 
 ## Operating
 
