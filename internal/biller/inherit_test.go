@@ -35,6 +35,34 @@ func killedBefore(t *testing.T, config Config, h billingtest.History, end event.
 	return killed
 }
 
+// A late change needs renews that the leader's saved book hides, and that the standby still has.
+func TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := withLargeState(script("a 0 claim lease=30 size=1" + renews("a", 2, 110) + "; a 77 renew size=8 at=118"))
+		config := tempDB(t)
+		config.deference = time.Hour
+		leader := startMember(t, config, h, minute(1))
+		leader.await(t, minute(1))
+		standby := startMember(t, config, h, minute(1))
+		testkit.Eventually(t, "a standby", standby.standsBy.Load)
+		for _, m := range []*member{leader, standby} {
+			m.allow(minute(1).Add(56 * time.Second))
+		}
+		time.Sleep(time.Second) // in the bubble
+		leader.stop()
+		db := openDB(t, config.DB)
+		if saved := testkit.Must(db.Load(t.Context())).Last().AsOf; saved <= minute(1).Add(20*time.Second) {
+			t.Fatalf("the leader has saved its book as of %v", saved)
+		}
+		standby.allow(minute(2))
+		standby.await(t, minute(2))
+		if last := testkit.Must(db.Load(t.Context())).Last(); last.Transcript != nil {
+			t.Errorf("a restart would need the cell's events from before %v", last.AsOf)
+		}
+	})
+}
+
 // The second biller is killed as it closes the window, and the cells then lose it. So the third has only the transcript of the first two.
 func TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader(t *testing.T) {
 	t.Parallel()

@@ -987,6 +987,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3403](bug-3403-reordered-meters-doubled-in-an-upgrade.md) | operating | closed | equal meters of 0.5.0 doubled if a history reordered them | `TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory` |
 | [3404](bug-3404-a-restored-journal-doubled-old-meters.md) | operating | closed | a restored journal doubled the meters of 0.5.0 | `TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease` |
 | [3405](bug-3405-a-crowded-agent-was-slow.md) | agent | closed | an agent with 99,000 sandboxes took five times the CPU | `TestBug3405ALargeHeapHasRoomForGarbage` |
+| [3520](bug-3520-a-standby-went-by-its-own-last-save.md) | biller | closed | a standby went by its own last save | `TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews` |
 | [3540](bug-3540-a-busy-biller-took-a-cell-for-silent.md) | biller | closed | a biller that was behind took a cell for silent | `TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller` |
 | [3560](bug-3560-a-future-time-takes-an-earlier-clocks-error.md) | agent | **open** | a time in the future takes an earlier clock's error | `TestCutoff` |
 | [3620](bug-3620-a-simulated-machine-missed-its-start.md) | checks | closed | a simulated machine missed a start that was fixed in advance | `TestAStandbyOnItsOwnMachineGoesOn` |

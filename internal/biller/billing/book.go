@@ -111,8 +111,8 @@ type Book struct {
 	rates   rates.Table // of the prepaid sandboxes
 	totals  *totals     // of the window that AsOf is in, or ends
 
-	savedAt      event.Time // AsOf at the last Save or Load
-	outranCopies bool       // see NeedsSaving
+	savedAt     event.Time  // AsOf at the last Load, or see NoteSaved
+	reachedBack []reachBack // see NeedsSaving
 
 	// Guard lets Preview overlap with the other methods. Whoever changes State from outside must hold it.
 	Guard       guard.Guard

@@ -54,15 +54,20 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *ev
 // reread finds the hidden renews and the labels that visitors need. Those that the trails lack come from the cells.
 func (b *Book) reread(r *round, visitors []*visitor) error {
 	var all []*search
-	copiedFrom := max(min(b.Eve(r.Start), r.Start), b.savedAt)
+	earliest := event.MaxTime
 	for _, v := range visitors {
 		if len(v.inexact) == 0 || v.unjoin() {
 			continue
 		}
-		b.outranCopies = b.outranCopies || slices.ContainsFunc(v.arrivals, func(a fold.Arrival) bool { return a.Place < copiedFrom-rules.Slack })
+		for i := range v.arrivals {
+			earliest = min(earliest, v.arrivals[i].Place)
+		}
 		for _, s := range v.inexact {
 			all = append(all, &search{visitor: v, step: s, forLabel: s.MayBeAssumed(b.unlabelled(r))})
 		}
+	}
+	if earliest != event.MaxTime {
+		b.reachedBack = append(b.reachedBack, reachBack{r.Start, r.End, earliest})
 	}
 	byCell := make([][]*search, b.Cells)
 	for _, s := range b.searchTrails(all) {
@@ -91,9 +96,22 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 	return nil
 }
 
+// reachBack says that late events in a slice have needed hidden renews, from some place on.
+type reachBack struct{ start, end, place event.Time }
+
 // NeedsSaving reports whether a late event has needed hidden renews since the last Save, from before its own window or that
 // Save. Copies of the events since would not show those renews again.
-func (b *Book) NeedsSaving() bool { return b.outranCopies }
+func (b *Book) NeedsSaving() bool {
+	return slices.ContainsFunc(b.reachedBack, func(r reachBack) bool {
+		return r.place < max(min(b.Eve(r.start), r.start), b.savedAt)-rules.Slack
+	})
+}
+
+// NoteSaved has NeedsSaving go by a save of this Book or of another biller's, since the copies will follow that.
+func (b *Book) NoteSaved(asOf event.Time) {
+	b.savedAt = asOf
+	b.reachedBack = slices.DeleteFunc(b.reachedBack, func(r reachBack) bool { return r.end <= asOf })
+}
 
 // doubtVague lists a sandbox whose arrival is placed among renews that were not to be had. No search is made for those again.
 func (w *worker) doubtVague(sb *state.Sandbox, arrivals []fold.Arrival) {
