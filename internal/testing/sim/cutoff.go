@@ -20,6 +20,17 @@ func (r *run) sampled(tenant string) bool {
 	return r.Workload.AtCutoff() && (r.sample == nil || r.sample[tenant])
 }
 
+// proveTime vouches for the clocks after their jump over a backlog. A cell passes no host while its time is unproven.
+func (o *observer) proveTime(ctx context.Context) error {
+	if !o.Workload.AtCutoff() || o.Workload.Backlog.Hosts == 0 {
+		return nil
+	}
+	if err := o.awaitLive(ctx); err != nil {
+		return err
+	}
+	return o.command(ctx, o.patience(), o.cell, "cell", "accept-clocks")
+}
+
 // keepSampled keeps a batch's events of the sampled tenants.
 func (e *evidence) keepSampled(b reader.Batch) {
 	if !e.Workload.AtCutoff() || !slices.ContainsFunc(b.Shapes, func(s event.Shape) bool { return e.sampled(s.Tenant) }) {

@@ -76,6 +76,7 @@ func (o *observer) expect(h workload.Host) {
 func (o *observer) start(ctx context.Context) error {
 	o.spawn(func() error { return fmt.Errorf("reading cell %d: %w", o.cell, o.read(ctx)) })
 	o.spawn(func() error { return o.sample(ctx) })
+	o.spawn(func() error { return o.proveTime(ctx) })
 	o.spawn(func() error { return o.findFirstTerm(ctx) })
 	for _, addr := range o.layout.cells[o.cell] {
 		o.spawn(func() error { return o.query(ctx, addr) })
