@@ -8,10 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // killedBefore returns a SQLite database as a kill would leave it, when the biller has read all but the pages that seal a window.
@@ -35,25 +37,42 @@ func killedBefore(t *testing.T, config Config, h billingtest.History, end event.
 	return killed
 }
 
+// inSteps has a cell give all its events, and then some watermarks.
+func inSteps(c *fakeCell, watermarks ...event.Time) *fakeCell {
+	var sealed []cell.Manifest
+	for i := range c.pages {
+		sealed = append(sealed, c.pages[i].Sealed...)
+		c.pages[i].Watermark, c.pages[i].Sealed = min(c.pages[i].Watermark, billingtest.Start), nil
+	}
+	for _, watermark := range watermarks {
+		last := c.pages[len(c.pages)-1]
+		page := reader.Page{Cursor: last.Cursor, Level: last.Level, Watermark: watermark}
+		page.Cursor.Index++
+		page.Sealed = slices.DeleteFunc(slices.Clone(sealed), func(m cell.Manifest) bool { return m.End <= last.Watermark || m.End > watermark })
+		c.pages = append(c.pages, page)
+	}
+	return c
+}
+
 // A late change needs renews that the leader's saved book hides, and that the standby still has.
 func TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := withLargeState(script("a 0 claim lease=30 size=1" + renews("a", 2, 110) + "; a 77 renew size=8 at=118"))
-		config := tempDB(t)
-		config.deference = time.Hour
-		leader := startMember(t, config, h, minute(1))
-		leader.await(t, minute(1))
-		standby := startMember(t, config, h, minute(1))
-		testkit.Eventually(t, "a standby", standby.standsBy.Load)
-		for _, m := range []*member{leader, standby} {
-			m.allow(minute(1).Add(56 * time.Second))
+		config, saved := tempDB(t), minute(1).Add(55*time.Second)
+		start := func() *member {
+			m := startOnCells(t, config, []*fakeCell{inSteps(cellsOf(h, 1)[0], minute(1), saved, minute(2))}, minute(1))
+			time.Sleep(time.Second) // in the bubble, so all that can happen by then has
+			return m
 		}
-		time.Sleep(time.Second) // in the bubble
+		leader, standby := start(), start()
+		leader.allow(saved)
+		standby.allow(saved)
+		time.Sleep(time.Second)
 		leader.stop()
 		db := openDB(t, config.DB)
-		if saved := testkit.Must(db.Load(t.Context())).Last().AsOf; saved <= minute(1).Add(20*time.Second) {
-			t.Fatalf("the leader has saved its book as of %v", saved)
+		if asOf := testkit.Must(db.Load(t.Context())).Last().AsOf; asOf != saved || !standby.standsBy.Load() {
+			t.Fatalf("the leader has saved its book as of %v, and the standby %s", asOf, standby.story())
 		}
 		standby.allow(minute(2))
 		standby.await(t, minute(2))
