@@ -10,7 +10,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
@@ -60,6 +62,13 @@ func TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews(t 
 	synctest.Test(t, func(t *testing.T) {
 		h := withLargeState(script("a 0 claim lease=30 size=1" + renews("a", 2, 110) + "; a 77 renew size=8 at=118"))
 		config, saved := tempDB(t), minute(1).Add(55*time.Second)
+		db := testkit.Must(billdb.Open(t.Context(), config.DB))
+		defer db.Close()
+		config.OnCommitted = func(w *core.Window) {
+			if last := testkit.Must(db.Load(t.Context())).Last(); w.End == minute(2) && last.Transcript != nil {
+				t.Errorf("a restart would need the cell's events from before %v", last.AsOf)
+			}
+		}
 		start := func() *member {
 			m := startOnCells(t, config, []*fakeCell{inSteps(cellsOf(h, 1)[0], minute(1), saved, minute(2))}, minute(1))
 			time.Sleep(time.Second) // in the bubble, so all that can happen by then has
@@ -70,15 +79,12 @@ func TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews(t 
 		standby.allow(saved)
 		time.Sleep(time.Second)
 		leader.stop()
-		db := openDB(t, config.DB)
 		if asOf := testkit.Must(db.Load(t.Context())).Last().AsOf; asOf != saved || !standby.standsBy.Load() {
 			t.Fatalf("the leader has saved its book as of %v, and the standby %s", asOf, standby.story())
 		}
 		standby.allow(minute(2))
 		standby.await(t, minute(2))
-		if last := testkit.Must(db.Load(t.Context())).Last(); last.Transcript != nil {
-			t.Errorf("a restart would need the cell's events from before %v", last.AsOf)
-		}
+		standby.stop()
 	})
 }
 

@@ -190,6 +190,9 @@ func (c *closing) takeOver(why string) error {
 	}
 	c.Log.Info("took over the billing", "why", why, "closed_through", c.closed.Whole)
 	c.standby = nil
+	if soonest := time.Now().Add(longestHush); c.checkpointAt.Before(soonest) { // a close may be waiting
+		c.checkpointAt, c.staleAt = soonest, max(c.staleAt, c.closer.Book().AsOf.Add(longestHush))
+	}
 	c.noteStandby(false)
 	w.lead(left)
 	return c.recallFindings(w.ctx)
