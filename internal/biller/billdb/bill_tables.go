@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -111,7 +112,7 @@ func (t *billTables) addText(w *core.Window, rows dealt) {
 	var text []byte
 	for i := range w.Adjustments {
 		a := &w.Adjustments[i]
-		text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, noSheet))
+		text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, schema.NoSheet))
 		if i+1 == len(w.Adjustments) || w.Adjustments[i+1].For != a.For || len(text) > sheetBytes {
 			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, billtext.EndSheet(text))
 			text = text[:0]

@@ -45,7 +45,7 @@ func (d *dialect) checkLastLines(ctx context.Context, q querier) error {
 	const query = `SELECT EXISTS (SELECT 1 FROM sheets, {lines} WHERE window_start = (SELECT max(window_start) FROM sheets)
 		AND window_start > (SELECT coalesce(max(window_start), 0) FROM line_batches) AND {field 7 of line} IS NOT NULL)`
 	var lost bool
-	if err := q.QueryRowContext(ctx, d.types.Replace(query)).Scan(&lost); err != nil || !lost {
+	if err := q.QueryRowContext(ctx, d.schema.Expand(query)).Scan(&lost); err != nil || !lost {
 		return err
 	}
 	return contradiction("table `line_batches` lacks the lines of the last window in table `sheets`")
@@ -66,7 +66,7 @@ func (d *dialect) checkDetails(ctx context.Context, q querier, format int, from 
 			continue
 		}
 		var window event.Time
-		if err := q.QueryRowContext(ctx, fmt.Sprintf(query, l.other, d.types.Replace(l.condition), l.short), int64(from)).Scan(&window); err != nil {
+		if err := q.QueryRowContext(ctx, fmt.Sprintf(query, l.other, d.schema.Expand(l.condition), l.short), int64(from)).Scan(&window); err != nil {
 			return err
 		}
 		if window != event.Unset {

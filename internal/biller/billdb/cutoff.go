@@ -15,11 +15,7 @@ import (
 // Passed is a host that a window was closed without.
 type Passed = core.Passed
 
-// cutoffColumns are new in format 7. Column passed has a JSON array, and late is empty or has core.Window.Late.
-const cutoffColumns = `; ALTER TABLE windows ADD complete_through BIGINT NOT NULL DEFAULT 0; UPDATE windows SET complete_through = window_end;
-	ALTER TABLE windows ADD passed TEXT NOT NULL DEFAULT '[]'; ALTER TABLE windows ADD late TEXT NOT NULL DEFAULT ''`
-
-// cutoffValues returns a window's values for those columns.
+// cutoffValues returns a window's values for the columns complete_through, passed and late.
 func cutoffValues(w *core.Window) []any {
 	late := ""
 	if len(w.Late) > 0 {

@@ -9,12 +9,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
-	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
-
-// partLossesTable has the losses and drops of the windows that are closed only for some tenants.
-const partLossesTable = "CREATE TABLE part_losses (window_start BIGINT PRIMARY KEY, losses TEXT NOT NULL, drops TEXT NOT NULL)"
 
 // Doubts is what the closed rows of a range may lack. Every reader of a range takes them from here.
 type Doubts struct {
@@ -111,14 +108,10 @@ func (db *DB) writePartLosses(ctx context.Context, tx *transaction, windows []*c
 // The entries for dropped leases and for events that were written off have no end.
 const aboutRange = `CAST($2 AS BIGINT) > $1 AND ($3 = '' OR tenant IN ($3, '')) AND (window_start >= $1 AND (window_start < $2
 		OR for_window_start < $2 AND (for_window_start >= $1 OR reason NOT IN ('resealed', 'maybe_billed')))
-	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + isDroppedLeases + `) AND window_start < $1 AND ` + isDroppedLeases + `
+	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + schema.IsDroppedLeases + `) AND window_start < $1 AND ` + schema.IsDroppedLeases + `
 	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + isWrittenOff + `) AND window_start < $1 AND ` + isWrittenOff + ")"
 
-const (
-	isDroppedLeases    = "detail = '" + billing.DroppedLeases + "'"
-	isWrittenOff       = "reason = 'resealed' AND detail = '" + core.WrittenOff + "'"
-	droppedLeasesIndex = "CREATE INDEX dropped_leases ON unresolved (window_start) WHERE " + isDroppedLeases
-)
+const isWrittenOff = "reason = 'resealed' AND detail = '" + core.WrittenOff + "'"
 
 // UnresolvedAbout yields the entries that bear on the same rows as Doubts, also those that a later window has recorded.
 func (db *DB) UnresolvedAbout(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Unresolved, error] {

@@ -8,10 +8,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// droppedHostsTable has each drop from when a biller has read of it until its windows have closed. No bill depends on it.
-const droppedHostsTable = `CREATE TABLE dropped_hosts (
-	cell TEXT NOT NULL, host TEXT NOT NULL, epoch BIGINT NOT NULL, content TEXT NOT NULL, ends BIGINT NOT NULL, PRIMARY KEY (cell, host, epoch))`
-
 // NoteDrops adds some of a cell's drops, and forgets all that only closed windows have.
 func (db *DB) NoteDrops(ctx context.Context, name string, drops []cell.Drop, closedThrough event.Time) error {
 	const update = "content = $4, ends = $5 WHERE cell = $1 AND host = $2 AND epoch = $3"

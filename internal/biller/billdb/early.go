@@ -14,14 +14,6 @@ import (
 // biller.closed_through. The row whose tenant is empty stands for all that have no row, and is there
 // from the first run that closes by tenant. Table parts counts the events of the rows closed early.
 // Table part_names has the names of what had been read of a window when so many of its events were in such rows.
-const earlyTables = `;
-CREATE TABLE closed_tenants (tenant TEXT NOT NULL, closed_through BIGINT NOT NULL);
-CREATE TABLE parts (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, events BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
-CREATE TABLE ` + partNamesTable + `;
-CREATE INDEX sheets_by_commit ON sheets (commit_number)`
-
-const partNamesTable = `part_names (
-	slot INTEGER NOT NULL, window_start BIGINT NOT NULL, events BIGINT NOT NULL, names {bytes} NOT NULL, PRIMARY KEY (slot, window_start))`
 
 // Closed is how far the bills reach at one commit.
 type Closed struct {

@@ -21,7 +21,6 @@ import (
 //
 // A window that an earlier release closed has no fingerprint. The time of its close stands in, which
 // only copies of the same commit share.
-const fingerprintColumns = "; ALTER TABLE windows ADD fingerprint BIGINT; ALTER TABLE parts ADD rows_hash BIGINT NOT NULL DEFAULT 0"
 
 // selectFingerprint is a query for the fingerprint of the last window that starts before $1, or 0 if there is none.
 func selectFingerprint(format int64) string {
@@ -57,9 +56,6 @@ func hashRows(rows []billing.Line) int64 {
 	})
 	return int64(total.Load())
 }
-
-// fingerprintColumn is its place among the columns of table windows.
-const fingerprintColumn = 14
 
 // openWindows is what a commit must know of the earlier ones. The Session keeps it, so that a commit reads nothing.
 type openWindows struct {

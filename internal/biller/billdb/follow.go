@@ -22,11 +22,8 @@ import (
 // A later row would take that number from the follower, and hide the loss from a later change or a newer backup.
 // So it is given none until the database has caught up with column due_through (Write.Due): by whole windows, or by
 // column level_through (core.Window.Level).
-const (
-	followColumns = `; ALTER TABLE biller ADD rebased_after BIGINT NOT NULL DEFAULT 0
-		; ALTER TABLE biller ADD due_through BIGINT NOT NULL DEFAULT 0; ALTER TABLE biller ADD level_through BIGINT NOT NULL DEFAULT 0`
-	rebase = "UPDATE biller SET rebased_after = commit_number"
-)
+
+const rebase = "UPDATE biller SET rebased_after = commit_number"
 
 // LostRowsError says that a follower has rows which the database has lost, and may not give again as they were.
 type LostRowsError struct{ Commit int64 }

@@ -7,9 +7,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
-// levelsTable has the highest level that each cell has shown, for `cell recover --bills`. A cell at the first level has no row.
-const levelsTable = "CREATE TABLE cell_levels (slot INTEGER PRIMARY KEY, level INTEGER NOT NULL)"
-
 // newLevels returns, by slot, the levels of some windows that are higher than any that the Session has written.
 func (s *Session) newLevels(windows []*core.Window) map[int]int {
 	risen := map[int]int{}

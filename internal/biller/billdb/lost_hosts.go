@@ -10,10 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// lostHostsTable has each loss as soon as a biller has read of it. No bill depends on it.
-const lostHostsTable = `CREATE TABLE lost_hosts (
-	cell TEXT NOT NULL, host TEXT NOT NULL, epoch BIGINT NOT NULL, loss TEXT NOT NULL, returned_at BIGINT NOT NULL, PRIMARY KEY (cell, host, epoch))`
-
 // LostHost is an epoch that was declared lost.
 type LostHost struct {
 	Loss

@@ -14,9 +14,6 @@ import (
 // only if the cell is still in that life: the next may lack the event, or have it in another window. So
 // before a commit from a new life, the names move to table earlier_names, with the tenants that were held.
 // Release 0.2 kept no life, so its rows move at the first commit. The oldest files of format 3 lack part_names.
-const earlierTables = `; CREATE TABLE IF NOT EXISTS ` + partNamesTable + `;
-ALTER TABLE part_names ADD life BIGINT NOT NULL DEFAULT 0;
-CREATE TABLE earlier_names (number BIGINT PRIMARY KEY, slot INTEGER NOT NULL, held TEXT NOT NULL, names {bytes} NOT NULL)`
 
 // Earlier is events of an earlier life of a cell. They were billed there, unless their tenant was held.
 type Earlier struct {

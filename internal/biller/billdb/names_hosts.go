@@ -10,11 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// Table run_hosts says whose each run is, so that a recovered cell can tell which host it has forgotten.
-// It lacks the runs that ended under release 0.2.
-const runHostsTable = `;
-CREATE TABLE run_hosts (slot INTEGER NOT NULL, run BIGINT NOT NULL, host TEXT NOT NULL, epoch BIGINT NOT NULL, since BIGINT NOT NULL, PRIMARY KEY (slot, run))`
-
 // mostNotedRuns limits what a Session remembers having written. It then writes those in use once more.
 const mostNotedRuns = 1 << 18
 

@@ -101,8 +101,8 @@ func (db *DB) findTables(ctx context.Context, writer bool) error {
 
 // createOnce creates the tables, unless a biller that started at the same time has.
 func (db *DB) createOnce(ctx context.Context, tx *transaction) error {
-	if db.lockSchema != "" {
-		if _, err := tx.ExecContext(ctx, db.lockSchema); err != nil {
+	if db.schema.Lock != "" {
+		if _, err := tx.ExecContext(ctx, db.schema.Lock); err != nil {
 			return err
 		}
 	}
@@ -111,7 +111,8 @@ func (db *DB) createOnce(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	db.created = true
-	return db.createSchema(ctx, tx)
+	_, err := tx.ExecContext(ctx, db.schema.Create(schemaVersion))
+	return err
 }
 
 // Created reports whether Open found no tables and made them. The place is a file's full path, or a server and a database, with no password.

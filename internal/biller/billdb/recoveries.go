@@ -7,9 +7,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
-// recoveriesTable has a core.Recovery for each cell that has been recovered.
-const recoveriesTable = "; CREATE TABLE cell_recoveries (slot INTEGER PRIMARY KEY, life BIGINT NOT NULL, closed TEXT NOT NULL)"
-
 func (s *Session) loadRecoveries(ctx context.Context, q querier) error {
 	s.recoveries = map[int]core.Recovery{}
 	if s.db.precedes(levelsVersion) {

@@ -38,8 +38,6 @@ func (db *DB) Roster() Roster {
 	return fileRoster(db.file.Beside("biller-"))
 }
 
-const rosterTable = "; CREATE TABLE running_billers (name TEXT PRIMARY KEY, renewed_at TIMESTAMPTZ NOT NULL, files TEXT NOT NULL)"
-
 // tableRoster is PostgreSQL's. A biller that freezes in a request can hold a lock only on one entry, and nobody waits for that.
 type tableRoster struct{ pool *sql.DB }
 

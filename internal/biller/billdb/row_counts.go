@@ -6,25 +6,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
 )
 
 // Table row_counts says how many rows each of the other tables has, and changes in the same transactions. So a restore
 // that lacks a table, or any of its rows, shows. Provisional rows and the roster are not counted, as they come back by themselves.
-var (
-	billedTables = []string{
-		"windows", "tenants", "sheets", "adjustment_sheets", "unresolved", "line_batches", "line_pieces",
-		"closed_tenants", "parts", "part_losses", "cell_levels", "checkpoints",
-	}
-	// countedTables adds those that a reader of bills does not need, and so may have no right to read.
-	countedTables = append([]string{"pages", "resumes", "names", "part_names", "earlier_names", "run_hosts", "cell_recoveries"}, billedTables...)
-	// allCounted adds those of format 7.
-	allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, countedTables...)
-)
+
+// allCounted adds the tables of format 7.
+var allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, schema.Counted...)
 
 // counted returns the tables that the database's format counts.
 func (db *DB) counted() []string {
 	if db.precedes(witnessedVersion) {
-		return countedTables
+		return schema.Counted
 	}
 	return slices.DeleteFunc(slices.Clone(allCounted), func(table string) bool { return table == "bill_pages" && db.dialect == sqlite })
 }
@@ -32,14 +27,9 @@ func (db *DB) counted() []string {
 // billed returns the tables that a reader of bills needs, in some format.
 func (d *dialect) billed(format int) []string {
 	if d.hasPages(format) {
-		return append([]string{"bill_pages"}, billedTables...)
+		return append([]string{"bill_pages"}, schema.Billed...)
 	}
-	return billedTables
-}
-
-func rowCountsTable() string {
-	return "CREATE TABLE row_counts (name TEXT PRIMARY KEY, total BIGINT NOT NULL DEFAULT 0); " +
-		"INSERT INTO row_counts (name) VALUES ('" + strings.Join(countedTables, "'), ('") + "')"
+	return schema.Billed
 }
 
 // count notes that a table has gained so many rows.
@@ -108,7 +98,7 @@ func countOf(tables []string) string {
 
 // beginCounts takes the tables as they are.
 func (tx *transaction) beginCounts(ctx context.Context) error {
-	_, err := tx.ExecContext(ctx, "UPDATE row_counts SET total = "+countOf(countedTables))
+	_, err := tx.ExecContext(ctx, "UPDATE row_counts SET total = "+countOf(schema.Counted))
 	clear(tx.gained)
 	return err
 }

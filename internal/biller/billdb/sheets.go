@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -89,7 +90,7 @@ func (s sheetQuery) sheets(ctx context.Context, read reading, from, to event.Tim
 	}
 	numbers := s.other + ", 0" // which numbers the rows of format 2
 	if s.format > releasedVersion {
-		numbers = fmt.Sprintf("CASE commit_number WHEN 0 THEN %d ELSE commit_number END, %s", releasedCommit, pagedSheet(s.table)) // format 3 may have 0
+		numbers = fmt.Sprintf("CASE commit_number WHEN 0 THEN %d ELSE commit_number END, %s", releasedCommit, schema.PagedSheet(s.table)) // format 3 may have 0
 	}
 	query := fmt.Sprintf(`SELECT window_start, %[1]s, %s, %s %[4]s
 		AND window_start <= coalesce((SELECT window_start %[4]s ORDER BY window_start LIMIT 1 OFFSET %d), $2) ORDER BY window_start, %[1]s`,

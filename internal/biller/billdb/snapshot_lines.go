@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -91,7 +92,7 @@ func (r *pieceRange) add(part RowPart) {
 	r.high = pieceKey{max(r.high.commitNumber, key.commitNumber), max(r.high.number, key.number)}
 }
 
-// readPieces makes one query, or none if every range is empty. The operator compares a piece's sheet with noSheet.
+// readPieces makes one query, or none if every range is empty. The operator compares a piece's sheet with schema.NoSheet.
 func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pieceRange) (Pieces, error) {
 	const (
 		inCommits = "b.window_start BETWEEN $%d AND $%d AND commit_number BETWEEN $%d AND $%d"
@@ -110,7 +111,7 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 		}
 		n := len(args)
 		commits := fmt.Sprintf(inCommits, n+1, n+2, n+3, n+4)
-		queries = append(queries, fmt.Sprintf(inRange, lines, commits, n+5, n+6, operator, noSheet))
+		queries = append(queries, fmt.Sprintf(inRange, lines, commits, n+5, n+6, operator, schema.NoSheet))
 		if hasPages {
 			queries = append(queries, selectPagedPieces(commits, n+5, n+6))
 		}

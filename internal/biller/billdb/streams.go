@@ -23,12 +23,8 @@ import (
 // streams, and fails if any has moved since the Session last looked. So the Session knows every file, and no other can add one. Each
 // later commit fails if a stream has gone back, as in a failover. So no checkpoint names a page that has been lost.
 // Column progress has a transcript.Progress whose pages the writer has stored.
-const (
-	streamCount  = 8
-	streamsTable = `CREATE TABLE page_streams (stream INTEGER PRIMARY KEY, writer TEXT NOT NULL DEFAULT '', sent BIGINT NOT NULL DEFAULT 0,
-	progress TEXT NOT NULL DEFAULT 'null');
-INSERT INTO page_streams (stream) VALUES (0), (1), (2), (3), (4), (5), (6), (7); INSERT INTO row_counts VALUES ('page_streams', 8)`
-)
+
+const streamCount = 8
 
 // sentCounts is column sent, by stream.
 type sentCounts [streamCount]int64

@@ -13,12 +13,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
-// tailsTable has what a biller had read of a silent cell beyond its checkpoint, in the pages of a transcript, each with a CRC-32C.
-// The other columns are the same for all pages of a cell: the life and index up to which it was read, and its latest time.
-const tailsTable = `CREATE TABLE tails (
-	slot INTEGER NOT NULL, number BIGINT NOT NULL, life BIGINT NOT NULL, reach BIGINT NOT NULL, latest BIGINT NOT NULL,
-	data {bytes} NOT NULL, PRIMARY KEY (slot, number))`
-
 // PutTail replaces a cell's tail, unless the stored one reaches as far. Once the cell is lost, every biller must read
 // the same, so it then changes nothing.
 func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest event.Time, pages iter.Seq2[[]byte, error]) error {

@@ -3,12 +3,12 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"fmt"
 	"iter"
 	"math"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/migrate"
@@ -51,14 +51,13 @@ func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, isFormat5 bool)
 	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, since5()); err != nil {
+	if _, err := tx.ExecContext(ctx, schema.Since5()); err != nil {
 		return err
 	}
 	if isFormat5 {
 		return db.checkLastLines(ctx, tx)
 	}
-	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
-	_, err := tx.ExecContext(ctx, views+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema())
+	_, err := tx.ExecContext(ctx, db.schema.Since4())
 	return err
 }
 
@@ -85,11 +84,7 @@ func (db *DB) upgradeFrom3(ctx context.Context, tx *transaction) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = ''", followVersion); err != nil {
-		return err
-	}
-	// Release 0.2 gave 0 to the rows that it upgraded, and no follower asks for that.
-	_, err := tx.ExecContext(ctx, fmt.Sprint("UPDATE sheets SET commit_number = ", releasedCommit, " WHERE commit_number = 0", db.since3(), "; ", rebase))
+	_, err := tx.ExecContext(ctx, db.schema.Since3(releasedCommit)+"; "+rebase)
 	return err
 }
 
@@ -98,8 +93,7 @@ func (db *DB) upgradeFrom2(ctx context.Context, tx *transaction) error {
 	if err := checkReleased(ctx, tx); err != nil {
 		return err
 	}
-	alter := db.setAside + db.types.Replace(newColumns+newTables) + db.tuneSchema
-	if _, err := tx.ExecContext(ctx, alter); err != nil {
+	if _, err := tx.ExecContext(ctx, db.schema.BeginSince2()); err != nil {
 		return err
 	}
 	var pin Pin
@@ -115,12 +109,7 @@ func (db *DB) upgradeFrom2(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	finish := `UPDATE biller SET first_window = coalesce((SELECT min(window_start) FROM windows), 0), tenants = (SELECT count(*) FROM tenants), commit_number = closed_through + 1;
-		DROP TABLE released_sheets; DROP TABLE provisional; DROP TABLE shards; DROP TABLE archive`
-	if len(pin.Cells) == 1 { // the sum of the manifests is then that cell's
-		finish += `; UPDATE windows SET cells = '[{"events":' || events || ',"moved":' || moved || ',"digest":"' || digest || '"}]'`
-	}
-	_, err := tx.ExecContext(ctx, finish)
+	_, err := tx.ExecContext(ctx, schema.EndSince2(len(pin.Cells)))
 	return err
 }
 
