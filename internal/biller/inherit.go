@@ -1,10 +1,10 @@
 package biller
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
 
@@ -18,10 +18,13 @@ type pouredProgress struct {
 	pages []*queuedPage
 }
 
-// storedProgress returns the latest Progress that holds, or nil. It is called under the writer's lock.
+// storedProgress returns the latest Progress that holds, or nil. It is called under the writer's lock. While a window
+// waits for its commit, the recorder has begun on the next, but a successor needs that window.
 func (w *writer) storedProgress() *transcript.Progress {
 	for len(w.poured) > 0 && areStored(w.poured[0].pages) {
-		w.progress = cmp.Or(w.poured[0].Progress, w.progress)
+		if p := w.poured[0].Progress; p != nil && p.From <= event.Time(w.keptThrough.Load()) {
+			w.progress = p
+		}
 		w.poured = slices.Delete(w.poured, 0, 1)
 	}
 	return w.progress

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -37,6 +38,25 @@ func killedBefore(t *testing.T, config Config, h billingtest.History, end event.
 	killed.DB = tempDB(t).DB
 	testkit.Must(pool.Exec("VACUUM INTO $1", killed.DB))
 	return killed
+}
+
+func TestTheStreamsTellOfAWindowsTranscriptUntilItIsCommitted(t *testing.T) {
+	w := &writer{ctx: t.Context(), changed: make(chan struct{})}
+	waiting, next := &transcript.Progress{From: minute(0)}, &transcript.Progress{From: minute(1)}
+	w.keptThrough.Store(int64(minute(0)))
+	w.addTranscript(nil, waiting)
+	w.addTranscript(nil, next)
+	if got := w.storedProgress(); got != waiting {
+		t.Errorf("before the commit they tell of %+v", got)
+	}
+	w.keptThrough.Store(int64(minute(1)))
+	w.addTranscript([]history.Page{{File: 1}}, next)
+	if got := w.storedProgress(); got != waiting {
+		t.Errorf("before its page is stored they tell of %+v", got)
+	}
+	if w.transcript.noteStored(w.transcript.take(1)); w.storedProgress() != next {
+		t.Error("they never tell of the next window")
+	}
 }
 
 // inSteps has a cell give all its events, and then some watermarks.
