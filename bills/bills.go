@@ -128,6 +128,13 @@ type Window struct {
 	ClosedAt    event.Time `json:"closed_at"`
 }
 
+// FillProof sets CompleteThrough and Passed in a Window that release 0.5 made. That release always waited for every host.
+func (w *Window) FillProof() {
+	if w.CompleteThrough == event.Unset {
+		w.CompleteThrough, w.Passed = w.End, []Passed{}
+	}
+}
+
 // MaxPassed is the most hosts that a Window names, so that it fits in one message. `plimsoll bills --windows` names all.
 const MaxPassed = 1000
 

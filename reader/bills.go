@@ -70,6 +70,9 @@ func (b *Biller) fetchBills(ctx context.Context, cursor bills.Cursor, limit int,
 // decode uses several cores.
 func (f *fetchedBills) decode() (*bills.Page, error) {
 	page := f.Page
+	for i := range page.Windows {
+		page.Windows[i].FillProof()
+	}
 	page.Rows = make([]bills.Row, len(f.Texts))
 	shares := min(runtime.GOMAXPROCS(0), defaultDecoders, len(f.Texts))
 	var decoding errgroup.Group

@@ -57,6 +57,26 @@ func Example() {
 	// sealed with 2 events; all were read: true
 }
 
+// Under `tally --close-at cutoff`, a period is billed on time, and may be proven later.
+func ExampleBiller_Bills() {
+	biller, err := reader.OpenBiller(reader.BillerOptions{Addresses: []string{"127.0.0.1:7405"}})
+	check(err)
+	defer biller.Close()
+	end := event.TimeOf(time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC))
+	for page, err := range biller.Bills(context.Background(), "") {
+		check(err)
+		for _, window := range page.Windows {
+			if window.End == end {
+				fmt.Println("January is billed, without these hosts:", window.Passed)
+			}
+			if window.CompleteThrough >= end {
+				fmt.Println("January is proven, and its adjustments are in the rows before", window.End)
+				return
+			}
+		}
+	}
+}
+
 func check(err error) {
 	if err != nil {
 		log.Fatal(err)

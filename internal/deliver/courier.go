@@ -59,8 +59,10 @@ type Outcome struct {
 	Markers  int
 	Refusals []Refusal  // of rows from the source; a kept row that is refused again is left out
 	Through  event.Time // the end of the last window whose marker was delivered
-	CaughtUp bool       // the source had nothing more
-	Behind   bool       // the source has gone back, and has yet to reach what the receiver may have
+	// Window is that window, if this step delivered it.
+	Window   *bills.Window
+	CaughtUp bool // the source had nothing more
+	Behind   bool // the source has gone back, and has yet to reach what the receiver may have
 }
 
 // Step delivers the next page, waiting briefly for one. If the source has no more, it goes on with any
@@ -170,6 +172,9 @@ func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outco
 	c.unconfirmed = nil
 	if err != nil && !errors.Is(err, ErrRefusesAll) && !errors.Is(err, ErrTooSlow) {
 		c.unconfirmed = page
+	}
+	if n := len(page.Windows); err == nil && n > 0 {
+		outcome.Window = &page.Windows[n-1]
 	}
 	if err == nil && page.More {
 		c.smallerPage = c.pageLimit() + 1 + c.pageLimit()/16

@@ -117,6 +117,15 @@ func TestReleasedStatesOpenWhole(t *testing.T) {
 // cloudEvent has what a receiver knows an event by.
 type cloudEvent struct{ Source, ID, Subject string }
 
+type markerEvent struct {
+	Type string
+	Data struct {
+		End             string `json:"window_end"`
+		CompleteThrough string `json:"complete_through"`
+		Passed          []any
+	}
+}
+
 // frozenTopic is a receiver that has the frozen place.
 type frozenTopic struct {
 	deliver.Receiver
@@ -136,6 +145,11 @@ func TestReleasedEventsKeepTheirIdsAndTheirStatesSendTheRest(t *testing.T) {
 		for kind, receiver := range map[string]deliver.Receiver{"webhook": printer, "kafka": frozenTopic{printer, release}} {
 			out.Reset()
 			release.deliver(t, openState(t, release.thaw(t, kind+".db"), frozenReceivers[kind]), receiver)
+			for _, e := range decodeLines[markerEvent](out.Bytes()) { // a kept marker too
+				if e.Type == envelope.WindowClosed && (e.Data.CompleteThrough != e.Data.End || e.Data.Passed == nil) {
+					t.Errorf("%s has the marker %+v", kind, e.Data)
+				}
+			}
 			got := append(decodeLines[cloudEvent](release.read(kind+".sent.jsonl")), decodeLines[cloudEvent](out.Bytes())...)
 			got = slices.DeleteFunc(got, func(e cloudEvent) bool { return strings.HasSuffix(e.ID, "-incomplete") })
 			byID := func(a, b cloudEvent) int { return strings.Compare(a.ID, b.ID) }

@@ -63,6 +63,7 @@ func (c *Courier) endRound(ctx context.Context, outcome *Outcome) error {
 		if err := json.Unmarshal(content, &windows[i]); err != nil {
 			return fmt.Errorf("reading an incomplete window: %w", err)
 		}
+		windows[i].FillProof()
 	}
 	for some := range slices.Chunk(windows, c.pageLimit()) {
 		if _, err := c.send(ctx, nil, some, c.place, outcome); err != nil && !errors.Is(err, ErrRefusesAll) {

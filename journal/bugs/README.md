@@ -1000,3 +1000,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | **open** | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |
 | [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | **open** | a further size of 0 passes for a resize | `TestBug3646AFurtherSizeOfZeroIsNoResize` |
 | [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |
+| [3680](bug-3680-a-marker-with-many-passed-hosts-was-too-large.md) | delivery | closed | a marker with many passed hosts was too large | `TestAMarkerWithManyPassedHostsFitsAndCountsThemAll` |

@@ -5,7 +5,7 @@ import time
 import urllib.parse
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NotRequired, TypedDict
 
 from .transport import RETRY_PAUSE, Error, Rotation, call
 
@@ -13,12 +13,44 @@ _POLL_SECONDS = 10
 _ANSWER_SECONDS = 30  # that a biller has, beyond the wait that was asked for
 
 
+class PassedHost(TypedDict):
+    """A host that a window was closed without, under `tally --close-at cutoff`. It may have events after landed_seq, from bound on."""
+
+    cell: str
+    host: str
+    epoch: int
+    bound: str
+    landed_seq: int
+
+
+class BillWindow(TypedDict):
+    """A window that is closed for every tenant. Its times are in RFC 3339, all of one length, so they compare as text."""
+
+    window_start: str
+    window_end: str
+    # The bills are proven before this time. If it is before window_end, amounts may be too high or too low until adjustments follow.
+    complete_through: str
+    passed: list[PassedHost]  # lowest bound first
+    passed_omitted: NotRequired[int]  # counts those after the first 1,000
+    events: int
+    moved: int
+    digest: str
+    losses: list[dict[str, Any]]
+    drops: list[dict[str, Any]]
+    unresolved: int
+    adjustments: int
+    lapsed: int
+    ignored: int
+    unsized: int
+    closed_at: str
+
+
 @dataclass(frozen=True)
 class BillsPage:
     """Rows, and then the windows whose rows have all come. Charge each row's "id" once, and save the cursor."""
 
     rows: list[dict[str, Any]]
-    windows: list[dict[str, Any]]
+    windows: list[BillWindow]
     cursor: str
     more: bool  # the next page is ready
     behind: bool  # the page is empty, since the database has yet to close again what the caller already has
@@ -67,6 +99,10 @@ class Biller:
         for row in reply["rows"]:
             for amounts in row, *row["lines"]:
                 _make_exact(amounts)
+        for window in reply["windows"]:
+            window.setdefault("complete_through", window["window_end"])  # a biller of release 0.5 always waits for every host
+            for host in window.setdefault("passed", []):
+                host["landed_seq"] = int(host["landed_seq"])
         return BillsPage(reply["rows"], reply["windows"], reply["cursor"], reply["more"], reply["behind"])
 
     def bills(self, cursor: str | None = None) -> Iterator[BillsPage]:
@@ -81,6 +117,7 @@ class Biller:
         """Returns the reply of GET /v1/usage, with every sum as an int. Its "open" part is an estimate.
 
         start and end are ends of windows, in RFC 3339. By default it gives the open windows. by is "window" or "sandbox".
+        "complete_through" and "passed" are as in the BillWindow that ends at "closed_through".
         """
         query = {"tenant": tenant, "from": start, "to": end, "by": by, "cursor": cursor, "limit": "" if limit is None else str(limit)}
         reply: dict[str, Any] = self._get("/v1/usage", query)
@@ -89,4 +126,6 @@ class Biller:
                 _make_exact(amounts)
         for amounts in *reply.get("windows", ()), *reply.get("sandboxes", ()):
             _make_exact(amounts)
+        for host in reply.get("passed", ()):
+            host["landed_seq"] = int(host["landed_seq"])
         return reply

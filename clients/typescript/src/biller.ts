@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { BillsPage, Usage } from "./bills.js";
 import { failureOf } from "./errors.js";
-import { makeAmountsExact, makeTotalsExact } from "./exact.js";
+import { makeAmountsExact, makeExact, makeTotalsExact } from "./exact.js";
 import { optionalTime, type Time } from "./time.js";
 import { type CallOptions, isTransient, type Query, RETRY_PAUSE_MS, type ReaderOptions, Rotation, Transport } from "./transport.js";
 
@@ -38,7 +38,12 @@ export class Biller {
     const { limit, waitMs = 0, signal } = options;
     const page = await this.#get<BillsPage>("/v1/bills", { cursor, limit, wait: `${waitMs}ms` }, signal, waitMs);
     page.rows.forEach(makeAmountsExact);
-    page.windows.forEach(makeTotalsExact);
+    for (const window of page.windows) {
+      makeTotalsExact(window);
+      window.complete_through ??= window.window_end; // a biller of release 0.5 always waits for every host
+      window.passed ??= [];
+      for (const host of window.passed) makeExact(host, "landed_seq");
+    }
     return page;
   }
 
@@ -55,6 +60,7 @@ export class Biller {
   async usage(tenant: string, { from, to, signal, ...rest }: UsageQuery = {}): Promise<Usage> {
     const usage = await this.#get<Usage>("/v1/usage", { tenant, from: optionalTime(from), to: optionalTime(to), ...rest }, signal);
     [usage.closed, usage.open, ...(usage.windows ?? []), ...(usage.sandboxes ?? [])].forEach(makeAmountsExact);
+    for (const host of usage.passed ?? []) makeExact(host, "landed_seq");
     return usage;
   }
 

@@ -28,9 +28,23 @@ export interface BillRow extends Amounts {
   lines: BillLine[];
 }
 
+/** A host that a window was closed without, under `tally --close-at cutoff`. It may have events after landed_seq, from bound on. */
+export interface PassedHost {
+  cell: string;
+  host: string;
+  epoch: number;
+  bound: Time;
+  landed_seq: bigint;
+}
+
 export interface BillWindow extends Totals {
   window_start: Time;
   window_end: Time;
+  /** The bills are proven before this time. If it is before window_end, amounts may be too high or too low until adjustments follow. */
+  complete_through: Time;
+  /** Lowest bound first. passed_omitted counts those after the first 1,000. */
+  passed: PassedHost[];
+  passed_omitted?: number;
   losses: (Loss & { cell: string })[];
   drops: (Drop & { cell: string })[];
   unresolved: number;
@@ -58,11 +72,14 @@ export interface UsageTotal extends Amounts {
   lines_omitted?: boolean;
 }
 
-/** closed is final, and open is an estimate. They meet at closed_through. */
+/** closed is what has been billed, and open is an estimate. They meet at closed_through. */
 export interface Usage {
   tenant: string;
   as_of: Time;
   closed_through?: Time;
+  /** These two are as in the BillWindow that ends at closed_through, with up to 100 hosts. */
+  complete_through?: Time;
+  passed?: PassedHost[];
   closed: UsageTotal;
   open: UsageTotal;
   held_by: (Holder & { cell: string })[];

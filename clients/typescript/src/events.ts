@@ -163,6 +163,8 @@ export interface Holder {
   cause?: string;
   detail?: string;
   remedy?: string;
+  /** The cutoff has gone on without it. */
+  passed?: boolean;
 }
 
 /** Every event before the watermark lies before the cursor. */
@@ -170,6 +172,9 @@ export interface Watermark {
   watermark: Time;
   cursor: string;
   held_by: Holder[];
+  /** While the cutoff is ahead of the watermark: where it is, and how many hosts it has passed. It proves nothing complete. */
+  cutoff?: Time;
+  passed?: number;
 }
 
 export interface Manifest extends Totals {

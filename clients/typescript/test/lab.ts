@@ -67,13 +67,14 @@ export class Lab {
   readonly cell: Cell;
   readonly biller: Biller;
 
-  constructor() {
+  constructor(...tallyFlags: string[]) {
     this.certs("ca");
     this.replicas = this.addresses.map((listen, i) =>
       this.#start("store", "--dir", this.path(`r${i}`), "--listen", listen, "--tls-dir", this.issue("replica", `r${i}`)),
     );
     this.run("cell", "init", "--window", "1s", ...this.#as("operator", "operator"));
-    this.tally = this.#start("tally", "--db", this.path("bills.db"), "--metrics-listen", address(3), ...this.#as("biller", "billing"));
+    const flags = ["--db", this.path("bills.db"), "--metrics-listen", address(3), ...tallyFlags];
+    this.tally = this.#start("tally", ...flags, ...this.#as("biller", "billing"));
     const tls = new TlsDirectory(this.issue("reader", "client"));
     this.cell = new Cell(this.addresses, { tls });
     this.biller = new Biller([this.path("no.sock"), address(3)], { tls });

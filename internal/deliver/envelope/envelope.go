@@ -49,9 +49,10 @@ func subjectOf(tenant string) string {
 // Marker returns the event for a marker. A marker that counts refused rows has an id of its own,
 // so that the receiver does not drop the window's final marker as a repeat.
 //
-// If the event would pass a limit in bytes, it counts some losses and drops in place of listing them. It always lists the first of each.
+// If the event would pass a limit in bytes, it counts some losses, drops and passed hosts in place of listing them.
+// It always lists the first of each.
 func Marker(marker deliver.Marker, limit int) ([]byte, error) {
-	for listed := max(len(marker.Losses), len(marker.Drops)); ; listed /= 2 {
+	for listed := max(len(marker.Losses), len(marker.Drops), len(marker.Passed)); ; listed /= 2 {
 		if encoded, err := shortened(marker, listed); err != nil || len(encoded) <= limit || listed <= 1 {
 			return encoded, err
 		}
@@ -61,6 +62,9 @@ func Marker(marker deliver.Marker, limit int) ([]byte, error) {
 func shortened(marker deliver.Marker, listed int) ([]byte, error) {
 	losses, drops := len(marker.Losses), len(marker.Drops)
 	marker.Losses, marker.Drops = marker.Losses[:min(losses, listed)], marker.Drops[:min(drops, listed)]
+	if more := len(marker.Passed) - listed; more > 0 {
+		marker.Passed, marker.PassedOmitted = marker.Passed[:listed], marker.PassedOmitted+more
+	}
 	data, err := json.Marshal(struct {
 		deliver.Marker
 		MoreLosses int `json:"more_losses,omitempty"`

@@ -44,10 +44,11 @@ func TestABrokerThatTheClusterNamesNeedsTLSToo(t *testing.T) {
 	}
 }
 
-func TestAMarkerWithManyLossesFitsTheTopic(t *testing.T) {
+func TestAMarkerWithManyLossesAndPassedHostsFitsTheTopic(t *testing.T) {
 	c := newCluster(t)
 	testkit.Must(kadm.NewClient(c.client()).AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "max.message.bytes", Value: new("5000")}}, "bills"))
 	markers := sample.Markers(1)
+	markers[0].Window = sample.Unproven(markers[0].Window, 5000)
 	for range 1000 {
 		markers[0].Losses = append(markers[0].Losses, bills.Loss{Cell: rand.Text()})
 	}

@@ -33,3 +33,14 @@ func Markers(windows int) (markers []deliver.Marker) {
 	}
 	return markers
 }
+
+// Unproven returns the window as the stream gives it, had it been closed without so many hosts.
+func Unproven(w bills.Window, hosts int) bills.Window {
+	w.CompleteThrough, w.PassedOmitted = w.Start, max(0, hosts-bills.MaxPassed)
+	w.Passed = make([]bills.Passed, hosts-w.PassedOmitted)
+	for i := range w.Passed {
+		p := &w.Passed[i]
+		p.Cell, p.Host, p.Epoch, p.Bound = "eu-1", fmt.Sprintf("%016x.eu-west-1.compute.internal", uint64(i)*0x9e3779b97f4a7c15), 1, w.Start
+	}
+	return w
+}

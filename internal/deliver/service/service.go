@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -24,9 +25,10 @@ const (
 
 // Service is one running delivery.
 type Service struct {
-	courier *deliver.Courier
-	log     *slog.Logger
-	metrics *metrics
+	courier  *deliver.Courier
+	log      *slog.Logger
+	unproven bool // is true of the last window that was delivered
+	metrics  *metrics
 
 	mu       sync.Mutex
 	failure  error     // of the last step
@@ -124,8 +126,22 @@ func (s *Service) step(ctx context.Context) (deliver.Outcome, error) {
 		s.log.Warn("the receiver refused rows, which are kept; `plimsoll deliver list` shows them",
 			"rows", len(outcome.Refusals), "first", first.ID, "code", first.Code, "detail", first.Detail)
 	}
+	s.logProof(outcome.Window)
 	s.setHealth(outcome, err)
 	return outcome, err
+}
+
+// logProof says when delivered windows begin and cease to be unproven. Stripe gets no markers, and so cannot show that itself.
+func (s *Service) logProof(w *bills.Window) {
+	if w == nil || s.unproven == (w.CompleteThrough < w.End) {
+		return
+	}
+	if s.unproven = !s.unproven; s.unproven {
+		s.log.Warn("delivered a window that is not proven, so amounts may be too high or too low until adjustments follow",
+			"window", w.Start, "complete_through", w.CompleteThrough, "passed_hosts", len(w.Passed)+w.PassedOmitted)
+	} else {
+		s.log.Info("the delivered windows are proven again", "complete_through", w.CompleteThrough)
+	}
 }
 
 func (s *Service) setHealth(outcome deliver.Outcome, err error) {

@@ -50,6 +50,26 @@ func TestAMarkerWithManyLossesAndDropsFitsAndCountsThemAll(t *testing.T) {
 	}
 }
 
+func TestAMarkerWithManyPassedHostsFitsAndCountsThemAll(t *testing.T) {
+	for _, limit := range []int{batchBytes, 1000} {
+		markers := sample.Markers(1)
+		markers[0].Window = sample.Unproven(markers[0].Window, 5000)
+		var taken []struct{ Data bills.Window }
+		receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, body []byte) {
+			if len(body) > limit {
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			} else if err := json.Unmarshal(body, &taken); err != nil {
+				t.Error(err)
+			}
+		})
+		testkit.Check(t, receiver.Commit(t.Context(), markers, ""))
+		got, want := taken[0].Data, markers[0]
+		if len(got.Passed)+got.PassedOmitted != 5000 || got.Passed[0] != want.Passed[0] || got.CompleteThrough != want.CompleteThrough {
+			t.Errorf("the marker has %d + %d hosts, and is complete through %v", len(got.Passed), got.PassedOmitted, got.CompleteThrough)
+		}
+	}
+}
+
 func TestBatchesThatOutlastAGatewayGetSmaller(t *testing.T) {
 	for _, status := range []int{http.StatusGatewayTimeout, 0} {
 		taken := 0

@@ -43,7 +43,7 @@ func TestTheTypeScriptClient(t *testing.T) {
 		runIn(t, released, "cp", built+daemon, "."+daemon)
 		wantQueuedMetersBilledOnce(t, []string{"node", released + daemon}, []string{"node", built + daemon})
 	})
-	for _, name := range []string{"appender", "failover", "tracker", "units"} {
+	for _, name := range []string{"appender", "cutoff", "failover", "tracker", "units"} {
 		t.Run("passes its tests of "+name, func(t *testing.T) {
 			t.Parallel()
 			runNodeTests(t, binary, built+"/clients/typescript/test/"+name+".test.js")
