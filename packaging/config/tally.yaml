@@ -5,6 +5,7 @@ store:
 # add-cell: [NAME]
 # drop-cell: [NAME]
 # lost-cell: [NAME]
+# close-at: cutoff
 # metrics-listen: 127.0.0.1:7402
 # db: postgres://plimsoll:PASSWORD@db.example/billing
 # tls-dir: /etc/plimsoll/tls/billing

@@ -32,12 +32,17 @@ groups:
           summary: The clock of {{ $labels.instance }} disagrees with its cell's.
           action: Correct the replica's clock.
       # Billing is taken to need each window within 6 hours of its end. This fires after 4.
+      # It does not while every biller goes on at the cutoff. PlimsollBillsUnproven then covers the stall.
       - alert: PlimsollBillingDeadlineNear
         expr: |
           time() - max by (cell) (
             (floor(plimsoll_store_watermark_timestamp_seconds / plimsoll_store_window_seconds) + 1) * plimsoll_store_window_seconds
             and plimsoll_store_watermark_timestamp_seconds > 0
           ) > 4 * 3600
+          unless on (cell) time() - min by (cell) (
+            plimsoll_store_reader_closed_through_timestamp_seconds{reader!~"archive.*"} + on (cell, instance) group_left plimsoll_store_window_seconds
+            unless on (cell, instance) plimsoll_store_leader == 0
+          ) <= 4 * 3600
         for: 1m
         labels: {severity: page}
         annotations:
@@ -260,8 +265,21 @@ groups:
         expr: plimsoll_biller_waiting_seconds > 300
         labels: {severity: page}
         annotations:
-          summary: The biller on {{ $labels.instance }} has had a sealed window for {{ $value | humanizeDuration }}, and has not closed it.
+          summary: The biller on {{ $labels.instance }} has had a window due for {{ $value | humanizeDuration }}, and has not closed it.
           action: See its log, and its database.
+      # Under --close-at cutoff, bills are made while hosts are away, and their proof waits.
+      - alert: PlimsollBillsUnproven
+        expr: plimsoll_biller_closed_through_timestamp_seconds - plimsoll_biller_complete_through_timestamp_seconds > 4 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The last {{ $value | humanizeDuration }} of the bills on {{ $labels.instance }} are not proven, and may be too high or too low.
+          action: Bills are still being made. Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
+      - alert: PlimsollProofDeadlineNear
+        expr: plimsoll_biller_closed_through_timestamp_seconds - plimsoll_biller_complete_through_timestamp_seconds > 24 * 3600
+        labels: {severity: page}
+        annotations:
+          summary: The last {{ $value | humanizeDuration }} of the bills on {{ $labels.instance }} are not proven, and the cells can delete none of that time.
+          action: Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
       - alert: PlimsollBillUnresolved
         expr: increase(plimsoll_biller_unresolved_total[2h]) > 0 or time() - (plimsoll_biller_unresolved_timestamp_seconds > 0) < 7200
         labels: {severity: warning}

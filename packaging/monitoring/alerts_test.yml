@@ -16,6 +16,52 @@ tests:
               summary: A window of c1 ended more than 4 hours ago and is not sealed.
               action: Run `plimsoll status`. Bring the hosts back or adopt their journals.
   - interval: 1m
+    input_series: # c1 is billed at the cutoff. So are the others, but c2 has a second biller that waits, and c3's stops at 02:00.
+      - {series: 'plimsoll_store_watermark_timestamp_seconds{cell="c1",instance="a"}', values: 1800x450}
+      - {series: 'plimsoll_store_window_seconds{cell="c1",instance="a"}', values: 3600x450}
+      - {series: 'plimsoll_store_watermark_timestamp_seconds{cell="c2",instance="a"}', values: 1800x450}
+      - {series: 'plimsoll_store_window_seconds{cell="c2",instance="a"}', values: 3600x450}
+      - {series: 'plimsoll_store_watermark_timestamp_seconds{cell="c3",instance="a"}', values: 1800x450}
+      - {series: 'plimsoll_store_window_seconds{cell="c3",instance="a"}', values: 3600x450}
+      - {series: 'plimsoll_store_reader_closed_through_timestamp_seconds{cell="c1",instance="a",reader="tally"}', values: 0+60x450}
+      - {series: 'plimsoll_store_reader_closed_through_timestamp_seconds{cell="c1",instance="a",reader="archive"}', values: 0x450}
+      - {series: 'plimsoll_store_reader_closed_through_timestamp_seconds{cell="c1",instance="stale",reader="tally"}', values: 0x450}
+      - {series: 'plimsoll_store_window_seconds{cell="c1",instance="stale"}', values: 3600x450}
+      - {series: 'plimsoll_store_leader{cell="c1",instance="stale"}', values: 0x450}
+      - {series: 'plimsoll_store_reader_closed_through_timestamp_seconds{cell="c2",instance="a",reader="tally"}', values: 0+60x450}
+      - {series: 'plimsoll_store_reader_closed_through_timestamp_seconds{cell="c2",instance="a",reader="waits"}', values: 0x450}
+      - {series: 'plimsoll_store_reader_closed_through_timestamp_seconds{cell="c3",instance="a",reader="tally"}', values: 7200x450}
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertname="PlimsollBillingDeadlineNear"})
+        eval_time: 6h55m
+        exp_samples: [{labels: '{cell="c2"}', value: 1}]
+      - expr: count by (cell) (ALERTS{alertname="PlimsollBillingDeadlineNear"})
+        eval_time: 7h5m
+        exp_samples: [{labels: '{cell="c2"}', value: 1}, {labels: '{cell="c3"}', value: 1}]
+  - interval: 1m
+    input_series: # the proof stands while an hour is billed each minute, and then catches up
+      - {series: 'plimsoll_biller_closed_through_timestamp_seconds{instance="b"}', values: 3600+3600x30}
+      - {series: 'plimsoll_biller_complete_through_timestamp_seconds{instance="b"}', values: 3600x25 97200+3600x4}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PlimsollBillsUnproven}
+      - eval_time: 5m
+        alertname: PlimsollBillsUnproven
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations:
+              summary: The last 5h 0m 0s of the bills on b are not proven, and may be too high or too low.
+              action: Bills are still being made. Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
+      - {eval_time: 24m, alertname: PlimsollProofDeadlineNear}
+      - eval_time: 25m
+        alertname: PlimsollProofDeadlineNear
+        exp_alerts:
+          - exp_labels: {instance: b, severity: page}
+            exp_annotations:
+              summary: The last 1d 1h 0m 0s of the bills on b are not proven, and the cells can delete none of that time.
+              action: Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
+      - {eval_time: 26m, alertname: PlimsollBillsUnproven}
+      - {eval_time: 26m, alertname: PlimsollProofDeadlineNear}
+  - interval: 1m
     input_series: # a replica that vanishes
       - {series: 'plimsoll_store_ready{cell="c1",instance="a"}', values: 1x60}
       - {series: 'plimsoll_store_ready{cell="c1",instance="b"}', values: 1x5 stale}
@@ -241,7 +287,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: stuck, severity: page}
             exp_annotations:
-              summary: The biller on stuck has had a sealed window for 6m 0s, and has not closed it.
+              summary: The biller on stuck has had a window due for 6m 0s, and has not closed it.
               action: See its log, and its database.
       - eval_time: 15m
         alertname: PlimsollBillerNotReady

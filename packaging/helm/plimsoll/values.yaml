@@ -71,6 +71,7 @@ biller:
   resources:
     requests: {cpu: "1", memory: 2Gi}
     limits: {memory: 2Gi}
+  # {close-at: cutoff} bills on time while nodes are away. See docs/billing/choosing.md.
   settings: {}
 
 archiver:
