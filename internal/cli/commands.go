@@ -3,7 +3,7 @@ package cli
 // commands is the command line, in the order of its help. A command's flags are the fields of its
 // type, and its Run method does the work.
 type commands struct {
-	Demo demoCmd `cmd:"" group:"Try it" help:"Show a host being cut off, the watermark waiting for it, and the windows closing with checked totals."`
+	Demo demoCmd `cmd:"" group:"Try it" help:"Show a host being cut off, windows being billed without it, and the watermark proving them when it returns."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run three replicas, an agent and the biller on this machine, until interrupted."`
 
 	Agent   agentCmd        `cmd:"" group:"Services" help:"Run a host's journal and shipper."`

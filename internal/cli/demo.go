@@ -13,8 +13,6 @@ import (
 const demoWorkload = `
 name: demo
 hosts: 20
-grants: true
-grant_idle: 1s
 duration: 16s
 window: 2s
 rate: 2000
@@ -32,22 +30,29 @@ faults:
 `
 
 const demoIntro = `Twenty hosts, with clocks 200 ms apart, ship 2,000 events a second to three replicas.
-The biller closes 2 s windows, each only when the watermark proves it complete.
-One host will be cut off. It goes on saving events, so its own tenants must wait for it.
-It has promised to start no others, so they are billed on time.
-
+The biller closes 2 s windows. One host will be cut off, and goes on saving events.
 `
+
+// demoWays has, for each --close-at, what it adds to the workload and to the introduction.
+var demoWays = map[string]struct{ workload, intro string }{
+	"cutoff": {"close_at: cutoff", `With --close-at cutoff, windows are billed without that host, and the watermark waits for it.
+When it returns, its usage follows as adjustments, and the watermark proves the bills complete.`},
+	"watermark": {"", "A window closes only when the watermark proves it complete, so every tenant waits for that host."},
+	"grants":    {"grants: true\ngrant_idle: 1s", "Its own tenants must wait for it. It has promised to start no others, so they are billed on time."},
+}
 
 // demoBillLines is the header and the first windows.
 const demoBillLines = 7
 
 type demoCmd struct {
-	Dir string `help:"An empty directory for the data and logs, which stay." placeholder:"DIR"`
+	Dir     string `help:"An empty directory for the data and logs, which stay." placeholder:"DIR"`
+	CloseAt string `help:"What to show: cutoff bills without the absent host, watermark waits for it, and grants holds only its tenants." enum:"cutoff,watermark,grants" default:"cutoff"`
 	reportFlags
 }
 
 func (d *demoCmd) Run(ctx context.Context, c *console) error {
-	w, err := workload.Parse([]byte(demoWorkload), "")
+	way := demoWays[d.CloseAt]
+	w, err := workload.Parse([]byte(demoWorkload+way.workload), "")
 	if err != nil {
 		return err
 	}
@@ -55,7 +60,7 @@ func (d *demoCmd) Run(ctx context.Context, c *console) error {
 	if d.JSON {
 		story = c.Err
 	}
-	fmt.Fprint(story, demoIntro)
+	fmt.Fprintf(story, "%s%s\n\n", demoIntro, way.intro)
 	config := sim.Config{Workload: w, Dir: d.Dir, Narrate: narrator(story), NarrateWindows: true}
 	return simulate(ctx, config, func(record *report.Record, dir string) error {
 		if !record.Aborted {

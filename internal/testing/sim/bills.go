@@ -129,7 +129,7 @@ func (b *bills) takeClosed(from *process, c actor.Closed) {
 	if end := c.End.Sub(t.Origin); t.Start != event.Unset && c.End > b.furthest && end > -w.Backlog.Span {
 		b.Closes = append(b.Closes, report.Close{End: end, At: c.At.Sub(t.Origin)})
 		if b.NarrateWindows && end > 0 && end <= w.Duration {
-			b.narrate("billed the window %s, %.1f s after its end%s", c.Start.Std().Format(time.TimeOnly), c.At.Sub(c.End).Seconds(), b.restOf(c.End))
+			b.narrate("billed the window %s, %.1f s after its end%s%s", c.Start.Std().Format(time.TimeOnly), c.At.Sub(c.End).Seconds(), b.restOf(c.End), b.proofOf(c))
 		}
 	}
 	b.closedBy[from], b.closedOnce[c.End] = c.End, true

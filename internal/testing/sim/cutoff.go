@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 	"github.com/larchpoint/plimsoll/reader"
@@ -56,6 +57,26 @@ func (o *observer) dueRows() *report.CellDues {
 		dues.Rows = truth.RowsByRules(o.evidence.due, w.Window, dues.RowsUntil)
 	}
 	return dues
+}
+
+// proofOf tells whom a window was closed without, and how far the bills are then proven.
+func (b *bills) proofOf(c actor.Closed) (story string) {
+	if !b.Workload.AtCutoff() {
+		return ""
+	}
+	if c.Passed > 0 {
+		story += ", without " + c.FirstPassed
+	}
+	if c.Passed > 1 {
+		story += fmt.Sprintf(" and %d more", c.Passed-1)
+	}
+	if c.Adjustments > 0 {
+		story += fmt.Sprintf(", with %d adjustments", c.Adjustments)
+	}
+	if c.CompleteThrough != event.Unset && c.CompleteThrough < c.End {
+		return story + "; proven only before " + c.CompleteThrough.Std().Format(time.TimeOnly)
+	}
+	return story + "; proven"
 }
 
 // awaitNextWindow keeps a machine's hosts running for the window that proves the run's last, if that may have closed without some of them.

@@ -20,6 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -106,7 +107,13 @@ type Farewell struct {
 }
 
 // Closed says that the biller committed the window [Start, End) at the true time At.
-type Closed struct{ Start, End, At event.Time }
+type Closed struct {
+	Start, End, At event.Time
+	// The rest is for the story of a run. Passed counts the hosts, and FirstPassed names one.
+	CompleteThrough     event.Time
+	Passed, Adjustments int
+	FirstPassed         string
+}
 
 // Part says that the biller committed some tenants' rows at the true time At, and how far each was then closed.
 type Part struct {
@@ -236,7 +243,7 @@ func (a *actor) biller(ctx context.Context) error {
 	defer biller.LimitHeap(memory, a.log)()
 	config := biller.Config{
 		DB: a.DB, Name: BillerName(a.Biller), Memory: memory, ByTenant: a.Workload.Grants, AtCutoff: a.Workload.AtCutoff(), Log: a.log,
-		OnClosed:      func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
+		OnCommitted:   a.noteClosed,
 		OnClosedEarly: func(p billing.Progress) { a.note(Note{Part: &Part{p, a.clocks.Timeline().True()}}) },
 		OnWatermark:   func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
 	}
@@ -271,4 +278,15 @@ func CellName(cell int) string { return fmt.Sprint("cell-", cell) }
 // Target names one of the cells, given the addresses of each.
 func Target(cells [][]string, cell int) roster.Target {
 	return roster.Target{Name: CellName(cell), Addrs: cells[cell]}
+}
+
+func (a *actor) noteClosed(w *core.Window) {
+	if w.Closed != nil { // only some tenants' rows
+		return
+	}
+	c := &Closed{Start: w.Start, End: w.End, At: a.clocks.Timeline().True(), CompleteThrough: w.CompleteThrough, Passed: len(w.Passed), Adjustments: len(w.Adjustments)}
+	if c.Passed > 0 {
+		c.FirstPassed = w.Passed[0].Host
+	}
+	a.note(Note{Closed: c})
 }
