@@ -135,7 +135,10 @@ func (p *pass) watchProof(ctx context.Context) {
 	for told := event.Unset; p.OnProven != nil && len(p.pin.CloseAt) > 0 && clock.Sleep(ctx, interval); {
 		if closed := event.Time(p.published.Load()); closed != told {
 			w, err := query(ctx, p.biller, func(ctx context.Context) (billdb.Window, error) { return p.db.LastWindow(ctx, closed) })
-			if told = closed; err == nil && w.End != event.Unset {
+			if err != nil {
+				continue
+			}
+			if told = closed; w.End != event.Unset {
 				p.OnProven(w.CompleteThrough, len(w.Passed))
 			}
 		}

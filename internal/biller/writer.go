@@ -393,7 +393,12 @@ func (b *biller) announce(windows []*core.Window) {
 		}
 	}
 	if n := len(windows); n > 0 {
-		b.Log.Info("closed", "from", windows[0].Start, "to", windows[n-1].End, "events", events, "rows", lines, "adjustments", adjustments, "unsized", unsized)
+		last := windows[n-1]
+		facts := []any{"from", windows[0].Start, "to", last.End, "events", events, "rows", lines, "adjustments", adjustments, "unsized", unsized}
+		if last.CompleteThrough != event.Unset && last.CompleteThrough < last.End {
+			facts = append(facts, "complete_through", last.CompleteThrough, "passed_hosts", len(last.Passed))
+		}
+		b.Log.Info("closed", facts...)
 	}
 }
 

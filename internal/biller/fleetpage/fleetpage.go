@@ -30,6 +30,8 @@ const (
 	promptly = 500 * time.Millisecond
 	// shownWindows is how many closed windows a reply has.
 	shownWindows = 10
+	// shownPassed is how many passed hosts each of those names.
+	shownPassed = 100
 )
 
 // Page is safe for concurrent use.
@@ -68,14 +70,20 @@ type Biller struct {
 // Bills is what the database holds, whichever biller wrote it. If it cannot be read, there is only an Error.
 type Bills struct {
 	billdb.Pin
-	ClosedThrough event.Time      `json:"closed_through,omitzero"`
-	Frontier      event.Time      `json:"frontier,omitzero"` // the same for the tenants that no host holds
-	HeldTenants   int             `json:"held_tenants"`
-	Windows       []billdb.Window `json:"windows"` // the last that were closed, newest first
-	Error         string          `json:"error,omitzero"`
+	ClosedThrough event.Time `json:"closed_through,omitzero"`
+	Frontier      event.Time `json:"frontier,omitzero"` // the same for the tenants that no host holds
+	HeldTenants   int        `json:"held_tenants"`
+	Windows       []Window   `json:"windows"` // the last that were closed, newest first
+	Error         string     `json:"error,omitzero"`
 
 	lostHosts billdb.LostHosts
 	drops     map[string][]cell.Drop // of the open windows, by cell
+}
+
+// Window is a closed window.
+type Window struct {
+	billdb.Window
+	PassedOmitted int `json:"passed_omitted,omitzero"` // counts the hosts that Passed leaves out
 }
 
 // New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name.
@@ -169,7 +177,9 @@ func readBills(ctx context.Context, db *billdb.DB) (bills Bills, err error) {
 		if err != nil {
 			return bills, err
 		}
-		bills.Windows = append(bills.Windows, w)
+		omitted := max(0, len(w.Passed)-shownPassed)
+		w.Passed = w.Passed[:len(w.Passed)-omitted]
+		bills.Windows = append(bills.Windows, Window{w, omitted})
 	}
 	slices.Reverse(bills.Windows)
 	return bills, nil

@@ -1,17 +1,18 @@
 // Asks the public API. Each part of the page asks by itself, and knows when its answer is stale.
 
 /** @typedef {{host: string, epoch: number, bound: string}} Producer */
-/** @typedef {{reason?: string, cause?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number}} Explanation */
+/** @typedef {{reason?: string, cause?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number, passed?: boolean}} Explanation */
 /** @typedef {Producer & Explanation & {reason: string, since?: string, tenants?: {count: number, names: string[]}}} Holder */
 /** @typedef {Producer & Explanation & {state: string, landed_seq: number}} Host */
 /** @typedef {{hosts: Host[], counts: {retired: number, lost: number, dropped?: number}, next?: string}} HostPage */
 /** @typedef {{cell_clock: string, held_by: Holder[], frontier?: string}} Holders */
-/** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
+/** @typedef {Holders & {watermark: string, cutoff?: string, passed?: number, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{replica: string, stands_in_for?: string}} Spare */
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, level?: number, too_old?: string[], spares?: Spare[], shortfall?: {bytes: number}, lossy_links?: {from: string, to: string, loss: number}[], term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean, closed_through?: string}} Reader */
 /** @typedef {{host: string, epoch: number, from: string, to: string, reason: string, cell?: string}} Loss */
 /** @typedef {{host: string, epoch: number, from: string, to: string}} Drop */
+/** @typedef {Producer & {cell: string}} Passed A host that a window was closed without. */
 /** @typedef {{start: string, sealed: boolean, to_cursor: string, events: number, moved: number, losses: Loss[], drops?: {host: string, epoch: number}[]}} Manifest */
 
 const POLL_MS = 1000;

@@ -37,7 +37,7 @@ export const toLand = (events, seconds) => `${count(events)} events to land${sec
 /** @type {(h: Explanation) => string} */
 export function advice(h) {
   const backlog = h.backlog_events ? toLand(h.backlog_events, h.seconds_left) : "";
-  return [h.detail, backlog, h.remedy].map(sentence).join(" ").trim();
+  return [h.passed ? "passed by the cutoff" : "", h.detail, backlog, h.remedy].map(sentence).join(" ").trim();
 }
 
 /** Gives a line for each cell and reason, since a whole rack can be lost at once. The loss of a cell names no host. @type {(losses: Loss[]) => string[]} */
@@ -46,13 +46,18 @@ export function lossLines(losses) {
   return [...groups].map(([why, group]) => `Lost ${group.map((loss) => (loss.host ? name(loss) : "every host")).join(", ")} ${why}`);
 }
 
-/** Names only a few, since a whole zone can be dropped at once. @type {(drops?: {host: string, epoch: number}[] | null) => string[]} */
-export function dropLines(drops) {
+/** Names only a few, since a whole zone can go at once. @type {(names: string[], omitted?: number) => string} */
+function aFew(names, omitted = 0) {
   const MOST_NAMED = 5;
-  if (!drops?.length) return [];
-  const more = drops.length > MOST_NAMED ? ` and ${count(drops.length - MOST_NAMED)} more` : "";
-  return [`Dropped ${drops.slice(0, MOST_NAMED).map(name).join(", ")}${more}, with no loss`];
+  const more = Math.max(0, names.length - MOST_NAMED) + omitted;
+  return `${names.slice(0, MOST_NAMED).join(", ")}${more > 0 ? ` and ${count(more)} more` : ""}`;
 }
+
+/** @type {(drops?: {host: string, epoch: number}[] | null) => string[]} */
+export const dropLines = (drops) => (drops?.length ? [`Dropped ${aFew(drops.map(name))}, with no loss`] : []);
+
+/** Names the hosts that a window was closed without. @type {(w: {passed?: import("./api.js").Passed[] | null, passed_omitted?: number}) => string} */
+export const passedHosts = ({ passed, passed_omitted }) => aFew((passed ?? []).map((p) => `${name(p)} in ${p.cell}`), passed_omitted) || "some hosts";
 
 /** Text in backquotes is a command. The punctuation around it stays, as it gives the meaning. @type {(cell: Cell) => (HTMLElement | string)[]} */
 function nodesOf(cell) {

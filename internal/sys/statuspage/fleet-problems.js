@@ -8,10 +8,10 @@ import { answers, problemsOfCell, worstFirst } from "./problems.js";
 /** @typedef {{cell: string, cell_id?: string, store: string[], leader: string, replicas: import("./api.js").Status[] | null, spares?: import("./api.js").Spare[], room?: string, error?: string}} CellHead */
 /** @typedef {{hosts?: {live: number, fenced: number, connected: number}, readers?: import("./api.js").Reader[], losses?: import("./api.js").Loss[], drops?: import("./api.js").Drop[]}} CellLists */
 /** @typedef {CellHead & CellLists & Partial<import("./api.js").Watermark>} CellReport */
-/** @typedef {{window_start: string, window_end: string, closed_at: string, events: number, losses: import("./api.js").Loss[], drops?: {host: string, epoch: number}[], adjustments: number, unresolved: number}} Window */
+/** @typedef {{window_start: string, window_end: string, complete_through: string, passed: import("./api.js").Passed[] | null, passed_omitted?: number, closed_at: string, events: number, losses: import("./api.js").Loss[], drops?: {host: string, epoch: number}[], adjustments: number, unresolved: number}} Window */
 /** @typedef {{name: string, lost?: boolean, whole?: string}} PinnedCell */
 /** @typedef {{clock: string, from?: string, standby?: boolean, read_through?: string, waiting_seconds: number, not_ready?: string}} Biller */
-/** @typedef {{cells: PinnedCell[] | null, window_seconds: number, closed_through?: string, frontier?: string, held_tenants: number, windows: Window[] | null, error?: string}} Bills */
+/** @typedef {{cells: PinnedCell[] | null, window_seconds: number, close_at?: {from: string, cutoff: boolean}[], closed_through?: string, frontier?: string, held_tenants: number, windows: Window[] | null, error?: string}} Bills */
 /** @typedef {{watermark?: string, watermark_at_most?: string, furthest_cell?: string, held_by: (Holder & {cell: string})[]}} Summary */
 /** @typedef {Summary & {cells: CellReport[], dropped_cells: CellReport[], bills: Bills, biller: Biller}} Fleet */
 
@@ -45,10 +45,29 @@ export function ofDropped({ hosts }) {
   return present > 0 ? [{ text: `It has ${plural(present, "host")}, and is not billed`, tone: "bad" }] : [];
 }
 
-/** How far the fleet's watermark has gone past the end of the first window that is not billed. @type {(f: Fleet) => number} */
-function billingBehind({ watermark, bills, biller }) {
+/** @type {(f: Fleet) => boolean} */
+export const closesAtCutoff = ({ bills }) => Boolean(bills.close_at?.at(-1)?.cutoff);
+
+/** The time before which a cell lets this biller close windows. @type {(f: Fleet, c: CellReport) => string | undefined} */
+export const closableIn = (f, c) => (closesAtCutoff(f) && c.cutoff) || c.watermark;
+
+/** The same for the whole fleet. Times have one length, so they sort as text. @type {(f: Fleet) => string | undefined} */
+export const closable = (f) => f.watermark && f.cells.map((c) => closableIn(f, c)).sort()[0];
+
+/** The last window, if the bills are not proven up to its end. @type {(f: Fleet) => Window | undefined} */
+export function unprovenWindow({ bills }) {
+  const last = bills.windows?.[0];
+  return last && last.complete_through < last.window_end ? last : undefined;
+}
+
+/** Whether the hosts that hold the watermark leave billing free to go on. @type {(f: Fleet) => boolean} */
+const billsGoOn = (f) => closesAtCutoff(f) && f.cells.every((c) => c.cell_clock && c.watermark && secondsBetween(c.cutoff ?? c.watermark, c.cell_clock) < BILLING_BEHIND_SECONDS);
+
+/** How far the fleet has gone past the end of the first window that is not billed. @type {(f: Fleet) => number} */
+function billingBehind(f) {
+  const { watermark, bills, biller } = f;
   if (!watermark) return 0;
-  if (bills.closed_through) return secondsBetween(bills.closed_through, watermark) - bills.window_seconds;
+  if (bills.closed_through) return secondsBetween(bills.closed_through, closable(f) ?? watermark) - bills.window_seconds;
   return Math.max(biller.waiting_seconds, biller.read_through ? secondsBetween(biller.read_through, watermark) : 0);
 }
 
@@ -56,8 +75,10 @@ function billingBehind({ watermark, bills, biller }) {
 function* ofBilling(f) {
   if (f.bills.error) yield { text: "The billing database cannot be read", tone: "bad" };
   const behind = billingBehind(f);
-  if (behind > BILLING_BEHIND_SECONDS) yield { text: `Billing is ${span(behind)} behind the watermark`, tone: "bad" };
+  if (behind > BILLING_BEHIND_SECONDS) yield { text: `Billing is ${span(behind)} behind the ${closesAtCutoff(f) ? "cutoff" : "watermark"}`, tone: "bad" };
   else if (f.biller.not_ready) yield { text: "The biller is not ready", tone: "warn" };
+  const unproven = unprovenWindow(f);
+  if (unproven) yield { text: `The last ${span(secondsBetween(unproven.complete_through, unproven.window_end))} of bills are not proven`, tone: "warn" };
   const doubtful = f.bills.windows?.find((w) => w.unresolved > 0);
   if (doubtful) yield { text: `The window of ${clock(doubtful.window_start)} has unresolved adjustments`, tone: "warn" };
 }
@@ -72,16 +93,17 @@ function* ofTheCells(f) {
   const troubled = f.cells.filter((c) => c.watermark).map((c) => ({ c, worst: ofCell(c)[0] })).filter(({ worst }) => worst);
   const stalled = f.held_by.filter((h) => h.reason !== "healthy");
   const held = troubled.filter(({ c }) => stalled.some((h) => h.cell === c.cell));
+  const goesOn = billsGoOn(f) ? "; bills do not wait" : "";
   // Hosts in several cells are summed up. One cell's own words say more.
   const summed = held.length > 1 ? held : [];
   if (summed.length > 0) {
     const who = `${plural(stalled.length, "host")} in ${summed.length} cells, the furthest ${name(stalled[0])} in ${stalled[0].cell}`;
     const lag = Math.max(...summed.map(({ c }) => lagOf(c) ?? 0));
-    yield { text: `Held back ${span(lag)} by ${who}`, tone: worstFirst(summed.map(({ worst }) => worst))[0].tone };
+    yield { text: `Held back ${span(lag)} by ${who}${goesOn}`, tone: worstFirst(summed.map(({ worst }) => worst))[0].tone };
   }
   for (const { c } of troubled) {
     const isSummed = summed.some((s) => s.c === c);
-    for (const { text, tone, holds } of ofCell(c)) if (!(isSummed && holds)) yield { text: `${c.cell}: ${text}`, tone };
+    for (const { text, tone, holds } of ofCell(c)) if (!(isSummed && holds)) yield { text: `${c.cell}: ${text}${holds ? goesOn : ""}`, tone };
   }
   for (const c of f.dropped_cells) for (const { text, tone } of ofDropped(c)) yield { text: `${c.cell} was dropped: ${text}`, tone };
 }

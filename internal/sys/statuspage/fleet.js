@@ -1,8 +1,8 @@
 // Draws the fleet's page from a biller's /v1/fleet. If that goes stale, the page loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, dropLines, fill, fillList, lossLines, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
-import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
+import { advice, byId, clock, count, dropLines, fill, fillList, lossLines, name, pageOf, passedHosts, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
+import { cellName, closable, closableIn, closesAtCutoff, lagOf, ofCell, ofDropped, problemsOfFleet, unprovenWindow } from "./fleet-problems.js";
 import { answers, serves } from "./problems.js";
 import { showTenants } from "./tenants.js";
 import { showUsage, watchUsage } from "./usage.js";
@@ -69,8 +69,12 @@ function showBilling(f) {
   if (bills.frontier && bills.frontier !== bills.closed_through && Date.parse(bills.frontier) > start) {
     notes.push(`Billed before ${clock(bills.frontier)} for all but ${plural(bills.held_tenants, "held tenant")}.`);
   }
+  const unproven = unprovenWindow(f);
+  byId("proof").hidden = !last || !(unproven || closesAtCutoff(f));
+  if (last) put(byId("proven"), clock(last.complete_through));
+  if (unproven) notes.push(`The last window was closed without ${passedHosts(unproven)}. Amounts may be too high or too low until adjustments follow.`);
   if (biller.standby) notes.push("This biller is a standby. Another closes the windows.");
-  if (biller.read_through) notes.push(`This biller has read every cell up to ${clock(biller.read_through)}.`);
+  if (biller.read_through && !unproven) notes.push(`This biller has read every cell up to ${clock(biller.read_through)}.`);
   if (biller.not_ready) notes.push(sentence(biller.not_ready.replaceAll("`", "")));
   fillList("billing-notes", "p", [...notes, ...lossNotes(f)].map((text) => ({ content: { text } })));
 }
@@ -99,7 +103,8 @@ function showCells(f) {
 }
 
 /** @type {(f: Fleet) => void} */
-function showHolders({ held_by, cells }) {
+function showHolders(f) {
+  const { held_by, cells } = f;
   if (firstRow >= held_by.length) firstRow = 0;
   const rows = held_by.slice(firstRow, firstRow + PAGE_ROWS);
   fill("holders", rows.map((h) => [
@@ -107,7 +112,7 @@ function showHolders({ held_by, cells }) {
     h.cause === "recovery_unconfirmed" ? "unconfirmed" : h.reason,
     { text: h.cell },
     span(Math.max(0, secondsBetween(h.bound, cells.find((c) => c.cell === h.cell)?.cell_clock ?? h.bound))),
-    advice(h) || "No host needs attention.",
+    advice({ ...h, passed: h.passed && closesAtCutoff(f) }) || "No host needs attention.",
   ]));
   const range = held_by.length > PAGE_ROWS ? `${firstRow + 1} to ${firstRow + rows.length} of ${count(held_by.length)}. ` : "";
   put(byId("holder-count"), range + (cells.every((c) => c.cell_clock) ? "" : "The hosts of a cell that does not answer are not known."));
@@ -116,17 +121,20 @@ function showHolders({ held_by, cells }) {
   byId("next").ariaDisabled = String(firstRow + PAGE_ROWS >= held_by.length);
 }
 
-/** @type {(w: Window) => Cell[]} */
-function billedRow(w) {
+/** @type {(w: Window, provenBefore: string) => Cell[]} */
+function billedRow(w, provenBefore) {
   const notes = [`Billed ${span(Math.max(0, secondsBetween(w.window_end, w.closed_at)))} after its end`];
   if (w.adjustments) notes.push(plural(w.adjustments, "adjustment"));
   if (w.unresolved) notes.push(`${count(w.unresolved)} unresolved`);
-  return [clock(w.window_start), "billed", count(w.events), { text: [notes.join(", "), ...lossLines(w.losses), ...dropLines(w.drops)].join("\n") }];
+  const proven = w.window_end <= provenBefore;
+  const passed = w.complete_through < w.window_end ? [`Closed without ${passedHosts(w)}${proven ? ", and proven since" : ""}`] : [];
+  return [clock(w.window_start), proven ? "billed" : "unproven", count(w.events), { text: [notes.join(", "), ...passed, ...lossLines(w.losses), ...dropLines(w.drops)].join("\n") }];
 }
 
 /** The windows that are not billed share a row for each state, as a stall can leave very many. @type {(f: Fleet) => void} */
-function showWindows({ bills, biller, cells, watermark }) {
-  const rows = (bills.windows ?? []).map(billedRow);
+function showWindows(f) {
+  const { bills, biller, cells, watermark } = f;
+  const rows = (bills.windows ?? []).map((w, _, all) => billedRow(w, all[0].complete_through));
   const [losses, drops] = [lossesOf(cells), cells.flatMap((c) => c.drops ?? [])];
   /** @type {(note: string, from: number, to: number) => Cell} */
   const withLosses = (note, from, to) => {
@@ -140,13 +148,14 @@ function showWindows({ bills, biller, cells, watermark }) {
     const closed = Math.floor(Date.parse(unbilledFrom) / length) * length;
     /** @type {(time: string | undefined) => number} */
     const startOf = (time) => Math.max(closed, time ? Math.floor(Date.parse(time) / length) * length : 0);
-    const sealed = startOf(watermark);
+    const due = startOf(closable(f));
     const clocks = cells.flatMap((c) => c.cell_clock ?? []);
-    const present = Math.max(sealed, ...(clocks.length > 0 ? clocks : [biller.clock]).map(startOf));
-    const waiting = cells.filter((c) => startOf(c.watermark) < present).length;
-    if (sealed > closed) rows.unshift([clock(closed), "due", "", withLosses(`${plural((sealed - closed) / length, "window")} from here, sealed in every cell`, closed, sealed)]);
+    const present = Math.max(due, ...(clocks.length > 0 ? clocks : [biller.clock]).map(startOf));
+    const waiting = cells.filter((c) => startOf(closableIn(f, c)) < present).length;
+    const why = closesAtCutoff(f) ? "behind every cell's cutoff" : "sealed in every cell";
+    if (due > closed) rows.unshift([clock(closed), "due", "", withLosses(`${plural((due - closed) / length, "window")} from here, ${why}`, closed, due)]);
     const awaited = waiting > 0 ? `, waiting for ${plural(waiting, "cell")}` : "";
-    rows.unshift([clock(sealed), "open", "", withLosses(`${plural((present - sealed) / length + 1, "window")} from here${awaited}`, sealed, Infinity)]);
+    rows.unshift([clock(due), "open", "", withLosses(`${plural((present - due) / length + 1, "window")} from here${awaited}`, due, Infinity)]);
   }
   fill("windows", rows);
 }

@@ -2,7 +2,7 @@
 // stale loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
+import { advice, byId, clock, count, fill, fillList, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
 import { listenForSearches, search, showHosts } from "./hosts.js";
 import { answers, byCause, isBehind, isBiller, problems, silentBillers } from "./problems.js";
 import { showTenants } from "./tenants.js";
@@ -94,6 +94,11 @@ function showReaders(readers) {
         `Otherwise restart it. Only if it is gone for good, remove it with \`DELETE /v1/readers/${r.name}\`.`;
     return `${r.name} has got to the events of ${clock(r.cursor_time)}.${pins} ${remedy}`;
   });
+  const proven = watermark.answer?.watermark;
+  for (const { name: reader, closed_through } of readers) {
+    if (!watermark.answer?.cutoff || !proven || !closed_through || secondsBetween(proven, closed_through) <= 0) continue;
+    notes.push(`${reader} has billed before ${clock(closed_through)}. Its bills after the watermark are not proven, and may be too high or too low.`);
+  }
   if (!readers.some(isBiller)) notes.push("No biller is registered. Start `plimsoll tally`, or have your own reader register.");
   fillList("reader-notes", "p", notes.map((content) => ({ content })));
 }
@@ -118,6 +123,8 @@ function showChart() {
 function showWatermark(w) {
   put(byId("watermark"), clock(w.watermark));
   put(byId("lag"), watermark.failure ? "unknown" : span(Math.max(0, secondsBetween(w.watermark, w.cell_clock))));
+  byId("cutoff").hidden = !w.cutoff;
+  if (w.cutoff) put(byId("cutoff"), `A biller with \`--close-at cutoff\` can bill before ${clock(w.cutoff)}, without ${plural(w.passed ?? 0, "passed host")}.`);
   backlogPeak = w.backlog_events ? Math.max(backlogPeak, w.backlog_events) : 0;
   byId("backlog").hidden = !backlogPeak;
   Object.assign(byId("backlog-bar"), { max: backlogPeak || 1, value: backlogPeak - w.backlog_events });

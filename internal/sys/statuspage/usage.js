@@ -1,14 +1,14 @@
 // Looks a tenant up in a biller's /v1/usage, and plots its recent windows. The tenant's text is only ever set as text.
 
 import { get, Part } from "./api.js";
-import { byId, clock, count, dropLines, fill, fillList, lossLines, name, plural, put, resize, showFailure } from "./draw.js";
+import { byId, clock, count, dropLines, fill, fillList, lossLines, name, passedHosts, plural, put, resize, showFailure } from "./draw.js";
 
 /** @typedef {number | string} Sum */
 /** @typedef {{running_us: Sum, vcpu_milli_us: Sum, memory_mib_us: Sum, values: Record<string, Sum>, sizes_us: Record<string, Sum>}} Amounts */
 /** @typedef {Amounts & {lines: (Amounts & {dimensions: Record<string, string>})[], lines_omitted?: boolean}} Total */
 /** @typedef {Amounts & {window_start: string, closed: boolean}} Row */
 /** @typedef {{cell: string, host: string, epoch: number, reason: string}} Holder */
-/** @typedef {{losses?: import("./api.js").Loss[], drops?: import("./api.js").Drop[], unresolved?: number, left_out_before?: string}} Doubts */
+/** @typedef {{complete_through?: string, passed?: import("./api.js").Passed[], losses?: import("./api.js").Loss[], drops?: import("./api.js").Drop[], unresolved?: number, left_out_before?: string}} Doubts */
 /** @typedef {Doubts & {tenant: string, as_of: string, closed_through?: string, closed: Total, open: Total, windows: Row[], held_by: Holder[], silent_cells?: string[]}} Reply */
 /** @typedef {Reply & {typed: string, from: number, windowMS: number}} Usage A reply, with the name that was asked for, the start of its range and the length of a window. */
 /** @typedef {{label: string, of: (a: Amounts) => bigint, perUnit: bigint}} Measure Sums stay exact, and are divided by perUnit only to be shown. */
@@ -73,13 +73,14 @@ function measuresOf({ closed, open, windowMS }) {
 }
 
 /** Draws a bar for each window. An adjustment can make one negative, which is then a refund. @type {(u: Usage, measure: Measure) => void} */
-function showPlot({ windows, from, windowMS, as_of }, measure) {
+function showPlot({ windows, from, windowMS, as_of, complete_through }, measure) {
   const slots = Math.max(Math.ceil((Date.parse(as_of) - from) / windowMS), ...windows.map((w) => (Date.parse(w.window_start) - from) / windowMS + 1), 1);
   const values = windows.map(measure.of);
   const [low, high] = [values.reduce((a, b) => (a < b ? a : b), 0n), values.reduce((a, b) => (a > b ? a : b), 0n)];
   const percent = 100 / Number(high - low || 1);
   resize(byId("usage-plot"), "i", windows.length).forEach((bar, i) => {
-    const state = windows[i].closed ? "billed" : "open";
+    const unproven = complete_through && windows[i].window_start >= complete_through;
+    const state = !windows[i].closed ? "open" : unproven ? "unproven" : "billed";
     bar.className = values[i] < 0 ? `${state} refund` : state;
     bar.title = `${clock(windows[i].window_start)}, ${state}: ${values[i] < 0 ? "a refund, " : ""}${amount(values[i], measure)}`;
     Object.assign(bar.style, {
@@ -91,6 +92,7 @@ function showPlot({ windows, from, windowMS, as_of }, measure) {
   });
   byId("usage-plot").style.setProperty("--zero", `${-Number(low) * percent}%`);
   byId("usage-refund").hidden = low === 0n;
+  byId("usage-unproven").hidden = !byId("usage-plot").querySelector(".unproven");
   const scale = `${measure.label} in each window, from ${amount(low, measure)} to ${amount(high, measure)}`;
   byId("usage-plot").ariaLabel = scale;
   put(byId("usage-scale"), { text: scale });
@@ -128,8 +130,11 @@ function notesOn({ as_of, closed_through, closed, open, left_out_before }, moreL
 }
 
 /** Says what the figures may lack, even if there are none. @type {(u: Usage) => string[]} */
-function doubtsAbout({ held_by, silent_cells, losses, drops, unresolved, left_out_before }) {
+function doubtsAbout({ closed_through, complete_through, passed, held_by, silent_cells, losses, drops, unresolved, left_out_before }) {
   const notes = [];
+  if (complete_through && complete_through !== closed_through) {
+    notes.push(`Its bills are proven only before ${clock(complete_through)}. Later windows were closed without ${passedHosts({ passed })}.`);
+  }
   if (held_by.length > 0) {
     const hosts = held_by.slice(0, MOST_HOLDERS).map((h) => `${h.cell}: ${name(h)} (${h.reason})`);
     const more = held_by.length > MOST_HOLDERS ? ` and ${count(held_by.length - MOST_HOLDERS)} or more others` : "";

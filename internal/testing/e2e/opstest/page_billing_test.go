@@ -1,8 +1,10 @@
 package opstest
 
 import (
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -94,4 +96,44 @@ func TestEachLossNamesItsHostCellAndReason(t *testing.T) {
 			l.awaitMetric(addr, "plimsoll_biller_loss_timestamp_seconds", 1)
 		})
 	}
+}
+
+func TestBothPagesTellBilledFromProvenAndNameThePassedHost(t *testing.T) {
+	needChromium(t)
+	l := startLab(t, labOptions{replicas: 1, name: "test"})
+	d, addr := &disaster{lab: l, db: l.path("bills.db")}, l.freeAddr()
+	l.machine("here").boot(l.store).claim("t")
+	away := l.machine("away").boot(l.store)
+	d.startTally("--close-at", "cutoff", "--metrics-listen", addr)
+	d.awaitWindow()
+	cellPage, fleetPage := l.open(l.addrs[0]), l.open(addr)
+	fleetPage.expectHeadline("Keeping up")
+
+	_ = away.end(syscall.SIGKILL)
+	proven := d.awaitWindow("away").CompleteThrough.Std().UTC().Format("2006-01-02 15:04:05 UTC")
+	fleetPage.expectHeadline("by away/1: unreachable; bills do not wait")
+	fleetPage.expect("#also", "of bills are not proven")
+	fleetPage.expect("#proof", "Proven before "+proven)
+	fleetPage.expect("#billing-notes", "closed without away/1 in test. Amounts may be too high or too low")
+	fleetPage.expect("#windows", "UTC unproven")
+	fleetPage.expect("#windows", "Closed without away/1 in test")
+	testkit.Check(t, chromedp.Do(fleetPage.tab, chromedp.SendKeys(chromedp.CSS("#usage-name"), "t\r")))
+	fleetPage.expect("#usage-notes", "proven only before "+proven+". Later windows were closed without away/1 in test.")
+	fleetPage.expect("#usage-key", "Unproven")
+	l.await("passed_hosts=1", d.biller.output)
+	cellPage.expect("#cutoff", "without 1 passed host")
+	cellPage.expect("#reader-notes", "Its bills after the watermark are not proven")
+	for name, p := range map[string]*page{"cell": cellPage, "fleet": fleetPage} {
+		p.expect("#holders", "Passed by the cutoff.")
+		p.shoot("passed-" + name)
+		testkit.Check(t, chromedp.Do(p.tab, chromedp.EmulateViewport(360, 740)))
+		p.checkNothingIsCutOff()
+	}
+	_, reader, _ := strings.Cut(get(l.addrs[0], "/metrics"), "\nplimsoll_store_reader_closed_through_timestamp_seconds")
+	reader, _, _ = strings.Cut(reader, " ")
+	l.awaitMetric(l.addrs[0], "plimsoll_store_reader_closed_through_timestamp_seconds"+reader, float64(time.Now().Unix())) // which silences the deadline's alert
+
+	away.comeBack()
+	fleetPage.expectHeadline("Keeping up")
+	cellPage.expectHeadline("Keeping up")
 }
