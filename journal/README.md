@@ -258,6 +258,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1341](1341-a-silent-cells-tail.md): The biller keeps what it had read of a silent cell.
 - [1360](1360-a-stripe-mapping-has-dates.md): A Stripe mapping has dates.
 - [1361](1361-invoices-are-compared.md): Final invoices are compared with what was sent.
+- [1580](1580-billed-and-proven-in-every-interface.md): Markers, alerts and pages tell billed from proven.
 - [1362](1362-delivery-after-a-setback.md): Delivery after the billing database has gone back.
 - [1420](1420-pages-go-beside-the-commits.md): The state and the transcript go beside the commits.
 - [1421](1421-bills-are-packed-pages.md): PostgreSQL's bills are packed pages, which the views read.
