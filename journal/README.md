@@ -99,6 +99,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1300](1300-changes-have-ids.md): A meter has an id and dimensions, and any change may have an id.
 - [1301](1301-a-start-names-what-runs.md): A tracker has a name, and starts with the sandboxes that run.
 - [1310](1310-the-clients-list-is-a-round-of-yeses.md): The clients treat the start's list as a round of yeses.
+- [1500](1500-trackers-renew-in-sweeps.md): Trackers renew their sandboxes together, in sweeps.
 
 ## Shipping and flow control
 
@@ -130,6 +131,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [456](456-the-black-box-check-on-an-overloaded-machine.md): The black-box check on an overloaded machine.
 - [520](520-the-black-box-check-in-the-repository.md): The black-box check in the repository, and a second reading of its rules.
 - [538](538-a-second-reading-of-changed-tests.md): A second reading of tests that were changed after they failed, and of two breaks.
+- [1501](1501-the-bound-after-a-hold.md): A window's last bound goes as soon as its last hold ends.
 
 ## Grants
 
@@ -334,6 +336,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [235](235-two-hundred-thousand-seeds.md): The faults found by a long search.
 - [407](407-a-simulator-for-15000-hosts.md): A simulator for 15,000 hosts, and what a host still costs.
 - [408](408-simulating-disposable-hosts.md): Simulating disposable hosts, lines and a standby.
+- [1502](1502-light-hosts.md): Light hosts, for tuning a large cell on one machine.
+- [1503](1503-the-cutoff-against-grants.md): The cutoff against grants on the same traffic, and how the simulator checks it.
 
 ## The audit, and reviews of tests
 
