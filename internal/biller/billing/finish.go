@@ -46,11 +46,6 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 	}
 	err := b.Guard.Beside(func() error { return b.pool.Do(stripes, nanos, finishStripe) })
 	bill.listBytes = closing.Bytes()
-	others := 0
-	for i := range parts {
-		others += len(parts[i].others)
-	}
-	bill.Adjustments = slices.Grow(bill.Adjustments, others)
 	for i := range parts {
 		for _, row := range parts[i].others {
 			bill.Lines = append(bill.Lines, *row)
