@@ -30,9 +30,11 @@ A biller changes the setting at most once, and only if its flag differed when it
 
 The first two rows had a fault in the benchmark's clock, which let the cell run further ahead, except in the second row's last three columns. The wrong guess was that folding sets the pace. It takes about 25 ns an event, while a late step takes the general rules and often the archive, about 6 µs. The second row failed because nothing bounds the open slice. So slices are now also cut by their late steps.
 
-The backlog lands at 24 million events a second in the first column, against 37 million unpaced, so the proof comes half as late again. With windows of 10 s, a quarter of the CPU goes to maps of adjustments, of which each window has up to 900,000.
+The backlog lands at 24 million events a second in the first column, against 37 million unpaced, so the proof comes half as late again. With windows of 10 s, each window has up to 900,000 adjustments.
 
 ## What is left
+
+Pacing bounds the slices, and not the window's own finish and commit, which take 2 to 5 µs for each adjustment. On real processes that shared three cores, 300 hosts with six hours of five events a second gave windows of 20 s up to 2.6 million adjustments, and closes of up to 16 s. Every promise was kept. With windows of an hour and twice the events there were 21,000, and the last slice and the commit took 1.1 s. A limit on a window's adjustments would need the cell to pace by less than its least allowance of a million events.
 
 A backlog is not copied into the transcript, so a close during one waits for the state to be saved. That is 0.6 s for 750,000 sandboxes, and has not been timed with ten million.
 

@@ -110,9 +110,14 @@ func (b *biller) firstUnclosable(ctx context.Context) (event.Time, error) {
 
 // announceCloseAt logs the latest change, if it is new to this biller.
 func (b *biller) announceCloseAt(was billdb.Pin) {
-	if n := len(b.pin.CloseAt); n > len(was.CloseAt) {
-		at := map[bool]string{false: "watermark", true: "cutoff"}[b.pin.CloseAt[n-1].Cutoff]
-		b.Log.Info("windows close at the "+at, "from", b.pin.CloseAt[n-1].From)
+	switch last := b.pin.CloseAt.Last(event.MaxTime); {
+	case len(b.pin.CloseAt) <= len(was.CloseAt):
+	case last.From == event.Unset:
+		b.Log.Info("windows close at the cutoff")
+	case last.Cutoff:
+		b.Log.Info("windows close at the cutoff", "from", last.From)
+	default:
+		b.Log.Info("windows close at the watermark", "from", last.From)
 	}
 }
 
