@@ -29,23 +29,23 @@ const (
 // cutter is what a leader keeps for the cutoff.
 type cutter struct {
 	chosenAt time.Duration
-	// heardAt is when the leader last heard any host, and deafUntil when it last did so after deafAfter.
-	heardAt, deafUntil time.Duration
+	// heardAt is when the leader last heard any host. troubledAt is when it was last new, overloaded or deaf.
+	heardAt, troubledAt time.Duration
 	// jammed says that the store lacks room, which only the next cut can free.
 	jammed bool
 	tether flow.Tether
 }
 
 func (c *cutter) hear(now clock.Now) {
-	if now.Boot-c.heardAt >= deafAfter {
-		c.deafUntil = now.Boot
-	}
+	c.watch(false, now)
 	c.heardAt = now.Boot
 }
 
-// deafSince reports whether the leader has at some point after a time heard no host for deafAfter.
-func (c *cutter) deafSince(at time.Duration, now clock.Now) bool {
-	return c.deafUntil > at || now.Boot-c.heardAt >= deafAfter
+// watch keeps troubledAt current. excused says that the leader is new or overloaded.
+func (c *cutter) watch(excused bool, now clock.Now) {
+	if excused || now.Boot-c.heardAt >= deafAfter {
+		c.troubledAt = now.Boot
+	}
 }
 
 // lapse says why a producer's bound trails the clock, as far as that matters to the cutoff.
@@ -63,6 +63,7 @@ const (
 // nextCutoff returns the cutoff for an entry with the given clock, or Unset if it has nothing to add to the watermark.
 func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
+	t.cutter.watch(t.drops.watch.Excused(now.Boot), now)
 	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), t.cellClock)
 	if since := now.Boot - t.cutter.chosenAt; since < max(cutEvery, time.Duration(len(t.head.Minimum()))*chooseEach) || since < chooseEvery && limit.Window(window) <= from {
 		return event.Unset
@@ -163,11 +164,8 @@ func (c *Core) isGone(p *ledger.Producer, now clock.Now) bool {
 			quietFrom = max(quietFrom, s.quietFrom())
 		}
 	}
-	switch listening, toReconnect := max(t.began, t.woke), flow.ReconnectTime(len(t.head.Minimum())); {
-	case quietFrom <= listening:
-		return now.Boot >= listening+max(searchTime+passAfter, toReconnect)
-	case t.cutter.deafSince(quietFrom, now): // hosts may be on their way through a follower
-		return now.Boot >= quietFrom+toReconnect
+	if quietFrom <= t.cutter.troubledAt { // the host may have left this leader, and be trying other replicas
+		return now.Boot >= max(quietFrom, t.began, t.woke)+max(searchTime+passAfter, flow.ReconnectTime(len(t.head.Minimum())))
 	}
 	return now.Boot >= quietFrom+passAfter
 }

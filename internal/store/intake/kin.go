@@ -31,7 +31,7 @@ func (c *Core) landedElsewhere(p *ledger.Producer) (count event.Seq) {
 
 // mayNowInherit reports whether a copy that was not welcomed as heir has the only epoch of its host in the minimum.
 func (c *Core) mayNowInherit(s *Session) bool {
-	return s.mayInherit && !s.seat.Heir && len(c.applied.Members(s.applied.Host)) == 1
+	return s.mayInherit && !s.seat.Heir && !s.applied.Left() && len(c.applied.Members(s.applied.Host)) == 1
 }
 
 // tellOfDepartures has a host's journals connect again when one of its epochs leaves, as after an adoption,
