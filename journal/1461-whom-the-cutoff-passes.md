@@ -12,10 +12,13 @@ The simulation, with faults only of replicas and the network, changed the waits.
 | --- | --- |
 | A new leader waits 4 s; any silence of 2.5 s counts | 4 of 200. One host spent 2 s on each of two dead idle connections. In three, every host was cut from the leader and took up to 3.3 s to be carried by a follower. |
 | A new leader waits 5 s; a leader that heard nobody for 1.5 s waits 4 s | 1 of 600. That host had filled its journal, and said so. |
+| The same, with that host excused | 4 of 1,000. Each host had left a leader in trouble, and met a dead replica. |
+| 5 s for any host that fell silent while the leader was new, overloaded or heard nobody | 6 of 1,500. Three were judged just after their welcome, or for credit that was still on its way. Three met dead replicas. |
+| Also a second after each welcome; no backlog counts as the host's own; a commit of 0.4 s counts as trouble; two dead replicas in turn are excused | 1 of 1,500 (seed 402). The leader was cut off too briefly to notice, and the host that left it met a dead replica. |
 
-The check first called every host healthy. It now excuses one that was down, had filled its journal, or whose link was thin or lost a fifth of its packets. Such a host cannot be told from one that is cut off, which must be passed by then. For the same reason, a leader that loses packets may pass a host whose message is lost four times running. That is not measured.
+The check first called every host healthy. It now excuses one that was down, had filled its journal, was left unanswered by two replicas in turn, or whose link was thin or lost a fifth of its packets. Such a host cannot be told from one that is cut off, which must be passed by then. A host spends 2 s on each replica that does not answer. It could spare itself that by trying two at once. For the same reason, a leader that loses packets may pass a host whose message is lost four times running. That is not measured.
 
-**Cost.** The first version judged every late producer for every entry, which is all of them in an overload. It now judges only those that would lower the result, at most every 20 ms. With 15,000 hosts, `BenchmarkChoosingTheCutoff` takes 0.1 ms when all are late, and 0.3 ms with a third away, on a shared machine. A cell whose watermark is within 2.5 s judges none.
+**Cost.** The first version judged every late producer for every entry, which is all of them in an overload. It now judges only those that would lower the result, at most every 20 ms, or 15 µs for each producer. With 15,000 hosts, `BenchmarkChoosingTheCutoff` takes 0.1 ms when all are late, and 0.3 ms with a third away, on a shared machine. A cell whose watermark is within 2.5 s judges none.
 
 ## Pacing a return
 

@@ -990,6 +990,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3520](bug-3520-a-standby-went-by-its-own-last-save.md) | biller | closed | a standby went by its own last save | `TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews` |
 | [3540](bug-3540-a-busy-biller-took-a-cell-for-silent.md) | biller | closed | a biller that was behind took a cell for silent | `TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller` |
 | [3560](bug-3560-a-future-time-takes-an-earlier-clocks-error.md) | agent | **open** | a time in the future takes an earlier clock's error | `TestCutoff` |
+| [3561](bug-3561-a-guest-shook-hands-for-ever.md) | checks | closed | a copy whose epoch had left shook hands for ever | `TestCutoff` |
 | [3600](bug-3600-a-wiped-biller-failed-the-simulation.md) | checks | closed | a wiped biller failed the simulation | `TestP9EachRowAtTheCutoffHasWhatWasDue` |
 | [3620](bug-3620-a-simulated-machine-missed-its-start.md) | checks | closed | a simulated machine missed a start that was fixed in advance | `TestAStandbyOnItsOwnMachineGoesOn` |
 | [3621](bug-3621-a-test-hoped-that-hosts-return-together.md) | store | closed | a test hoped that its hosts would return together | `TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach` |

@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. The journal seems to take the time for a reading of the stepped clock, which the checker says that clock never showed.
 
-**Why it stayed open.** The seed changes with the source, and no script reproduces it yet.
+**Why it stayed open.** It was found late, and only a seed reproduces it: `go test ./internal/testing/dst -run 'TestCutoff$' -seeds 1 -first 401 -story`.

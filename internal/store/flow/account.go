@@ -69,9 +69,6 @@ func (a *Account[S]) SetPassed(passed bool) { a.passed = passed }
 // Yields reports whether the account has a large backlog, for which no bill waits.
 func (a *Account[S]) Yields() bool { return a.passed && !a.small() }
 
-// Sitting reports whether the host has credit for its backlog, and does not use it.
-func (a *Account[S]) Sitting(now clock.Now) bool { return a.queuedBatches == 0 && a.sitting(now) }
-
 // Credit is the total that the host may send in this session.
 func (a *Account[S]) Credit() uint64 { return uint64(a.credit) }
 

@@ -20,6 +20,10 @@ const (
 	stragglersOneIn = 4
 	// A leader that has heard no host at all for deafAfter may be the one that is cut off.
 	deafAfter = 1500 * time.Millisecond
+	// Hosts may leave a leader whose commits take stumble.
+	stumble = 400 * time.Millisecond
+	// firstBoundWithin is how long a host that has just been welcomed has to raise its bound.
+	firstBoundWithin = time.Second
 	// Choosing looks at every producer, so it is done only this often, or that often while a window waits to be cut.
 	chooseEvery, cutEvery = 100 * time.Millisecond, 20 * time.Millisecond
 	// A large cell leaves chooseEach for each producer, so that choosing takes about a tenth of the loop even when all are late.
@@ -41,7 +45,7 @@ func (c *cutter) hear(now clock.Now) {
 	c.heardAt = now.Boot
 }
 
-// watch keeps troubledAt current. excused says that the leader is new or overloaded.
+// watch keeps troubledAt current. excused says that the leader is new, overloaded or slow to commit.
 func (c *cutter) watch(excused bool, now clock.Now) {
 	if excused || now.Boot-c.heardAt >= deafAfter {
 		c.troubledAt = now.Boot
@@ -63,7 +67,7 @@ const (
 // nextCutoff returns the cutoff for an entry with the given clock, or Unset if it has nothing to add to the watermark.
 func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
-	t.cutter.watch(t.drops.watch.Excused(now.Boot), now)
+	t.cutter.watch(t.drops.watch.Excused(now.Boot) || max(t.waiting(now), t.lastCommitTook) >= stumble, now)
 	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), t.cellClock)
 	if since := now.Boot - t.cutter.chosenAt; since < max(cutEvery, time.Duration(len(t.head.Minimum()))*chooseEach) || since < chooseEvery && limit.Window(window) <= from {
 		return event.Unset
@@ -140,7 +144,7 @@ func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 		return away
 	case t.drops.watch.Excused(now.Boot):
 		return awaited
-	case h.Cause == cell.CauseNotArriving, h.Cause == cell.CauseSlowLink, h.Cause == cell.CauseBacklog && s.account.Sitting(now):
+	case (h.Cause == cell.CauseNotArriving || h.Cause == cell.CauseSlowLink) && now.Boot-s.welcomeTime >= firstBoundWithin:
 		return straggling
 	case h.Cause == cell.CauseHostDisk, h.Cause == cell.CauseHostDescriptors, h.Cause == cell.CauseAwaitsRetries,
 		h.Reason == cell.Fenced, h.Reason == cell.Damaged:

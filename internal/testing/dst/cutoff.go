@@ -12,7 +12,7 @@ import (
 // cutting is what a run keeps if its biller closes at the cutoff. Its other readers go by the watermark.
 type cutting struct {
 	// unwellAt is nil unless the storms strike no host. It then has when each host was last down, recovering from a full journal,
-	// or on a link that can go for seconds without a message. Only such a host may be passed, from about then.
+	// searching among dead replicas, or on a link that can go for seconds without a message. Only such a host may be passed, from about then.
 	unwellAt map[string]event.Time
 	// seen is the highest cutoff that the reader has been given.
 	seen event.Time
@@ -63,12 +63,17 @@ func RunWithHealthyHosts(seed uint64, story io.Writer) Result {
 	w.cutting = &cutting{unwellAt: map[string]event.Time{}}
 	w.often(ms, func() {
 		for _, h := range w.present() {
-			if h.process == nil || h.journal.AwaitsRetries(h.clock()) || w.loss > 0.1 || w.blockTime > 0 {
+			if h.process == nil || h.journal.AwaitsRetries(h.clock()) || h.unansweredAgain() || w.loss > 0.1 || w.blockTime > 0 {
 				w.cutting.unwellAt[h.id.name] = w.trueTime()
 			}
 		}
 	})
 	return w.withHealthyHosts().play()
+}
+
+// unansweredAgain reports whether a second replica since the host's last welcome is leaving its hello unanswered. Each costs the host 2 s.
+func (h *host) unansweredAgain() bool {
+	return h.unanswered > 0 && h.ship != nil && h.now-h.ship.heardAt > 500*ms && !h.shipper.Status().Connected
 }
 
 func (h *host) stayAway() {

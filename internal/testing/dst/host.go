@@ -31,6 +31,7 @@ type host struct {
 	adopt, rejoin bool        // how the process is next started
 	grants        bool        // its process goes by them
 	welcomedIn    uint64      // the life of the cell that last took its journal
+	unanswered    int         // hellos since the last session
 	promised      event.Time  // the highest bound that it has sent
 	copied        bool        // the disk is a file-by-file copy
 	doubt         *doubt      // nil while its journal knows the time
@@ -330,6 +331,11 @@ func (h *host) disconnect(cause error) {
 	h.ship.close()
 	h.ship = nil
 	before := h.shipper.Status()
+	if before.Connected {
+		h.unanswered = 0
+	} else if errors.Is(cause, io.EOF) {
+		h.unanswered++
+	}
 	if before.Connected || errors.Is(cause, shipper.ErrDenied) || h.disposing != nil {
 		h.tell("%s disconnects: %v", h.name, cause)
 	}
