@@ -26,8 +26,10 @@ import (
 )
 
 var (
-	fleetSandboxes = flag.Int("sandboxes", 1_000_000, "running sandboxes in BenchmarkFleet; the memory and the tenants grow with them")
-	fleetProfile   = flag.String("fleetprofile", "", "write profiles of BenchmarkFleet's live part to files with this prefix")
+	fleetSandboxes   = flag.Int("sandboxes", 1_000_000, "running sandboxes in BenchmarkFleet; the memory and the tenants grow with them")
+	sandboxesPerHost = flag.Int("sandboxes-per-host", 5000, "in BenchmarkFleet; at least 20")
+	fleetMemory      = flag.Int64("fleet-mib", 0, "the biller's memory in BenchmarkFleet, in place of what suits its sandboxes")
+	fleetProfile     = flag.String("fleetprofile", "", "write profiles of BenchmarkFleet's live part to files with this prefix")
 )
 
 // BenchmarkFleet gives the biller's share of the slowest close, its CPU and its live heap, with two cells that serve
@@ -68,14 +70,14 @@ type fleetCase struct {
 }
 
 func (c fleetCase) cells(b *testing.B, f *fleetClock) (sources []source) {
-	w := &workload.Workload{Seed: 1, Tenants: *fleetSandboxes / 10, TenantZipf: 1, SandboxesPerHost: sandboxesPerHost, Lifetime: 17 * time.Minute, Labels: 3}
+	w := &workload.Workload{Seed: 1, Tenants: *fleetSandboxes / 10, TenantZipf: 1, SandboxesPerHost: *sandboxesPerHost, Lifetime: 17 * time.Minute, Labels: 3}
 	if !c.plain {
 		w.Dimensions, w.Sizes, w.Usage = 2, 1, 0.2
 	}
-	model, pages := traffic.NewModel(w), max(*fleetSandboxes/sandboxesPerHost/hostsPerPage/2, 1)
+	model, pages := traffic.NewModel(w), max(*fleetSandboxes / *sandboxesPerHost / hostsPerPage() / 2, 1)
 	for i := range 2 {
-		served := &fleetCell{fakeCell: fakeCell{id: uint64('a' + i), window: c.window}, fleetClock: f, firstHost: i * pages * hostsPerPage, pagesPerBeat: pages}
-		b.Cleanup(served.generate(model, int(sandboxesPerHost*fleetBeat/c.every)))
+		served := &fleetCell{fakeCell: fakeCell{id: uint64('a' + i), window: c.window}, fleetClock: f, firstHost: i * pages * hostsPerPage(), pagesPerBeat: pages}
+		b.Cleanup(served.generate(model, int(time.Duration(*sandboxesPerHost)*fleetBeat/c.every)))
 		sources = append(sources, served)
 	}
 	first := sources[0].(*fleetCell)
@@ -92,7 +94,7 @@ func (c fleetCase) cells(b *testing.B, f *fleetClock) (sources []source) {
 
 func (c fleetCase) config(b *testing.B) Config {
 	const bytesPerSandbox = 7 << 30 / 10_000_000
-	config := Config{DB: filepath.Join(b.TempDir(), "bills.db"), ScratchDir: b.TempDir(), Memory: 1<<30 + int64(*fleetSandboxes)*bytesPerSandbox, ByTenant: c.byTenant}
+	config := Config{DB: filepath.Join(b.TempDir(), "bills.db"), ScratchDir: b.TempDir(), Memory: cmp.Or(*fleetMemory<<20, 1<<30+int64(*fleetSandboxes)*bytesPerSandbox), ByTenant: c.byTenant}
 	if c.distant {
 		config.DB = distantPostgres(b, 7*time.Millisecond)
 	}

@@ -20,11 +20,10 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-const (
-	fleetBeat        = 250 * time.Millisecond // of each host's batches
-	hostsPerPage     = 20
-	sandboxesPerHost = 5000
-)
+const fleetBeat = 250 * time.Millisecond // of each host's batches
+
+// hostsPerPage gives a page as many events, whatever the size of a host.
+func hostsPerPage() int { return 100_000 / *sandboxesPerHost }
 
 // fleetClock gives a benchmark's events their pace.
 type fleetClock struct {
@@ -50,7 +49,7 @@ type fleetCell struct {
 
 type storedPage struct {
 	blocks []byte
-	ends   [hostsPerPage]int32
+	ends   []int32
 	tally  event.Tally
 }
 
@@ -61,13 +60,13 @@ func (c *fleetCell) generate(model *traffic.Model, events int) (free func()) {
 	const mostPerEvent = 128
 	beats := int(c.until.Sub(c.from) / fleetBeat)
 	c.stored = make([]storedPage, beats*c.pagesPerBeat)
-	room := testkit.Must(syscall.Mmap(-1, 0, len(c.stored)*hostsPerPage*events*mostPerEvent,
+	room := testkit.Must(syscall.Mmap(-1, 0, len(c.stored)*hostsPerPage()*events*mostPerEvent,
 		syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_NORESERVE))
 	var used atomic.Int64
 	_ = spread.Tasks(runtime.GOMAXPROCS(0), c.pagesPerBeat, func(_, group int) error {
-		var hosts [hostsPerPage]*traffic.Host
+		hosts := make([]*traffic.Host, hostsPerPage())
 		for i := range hosts {
-			hosts[i] = model.Host(c.firstHost+group*hostsPerPage+i, 0)
+			hosts[i] = model.Host(c.firstHost+group*hostsPerPage()+i, 0)
 		}
 		var builder event.Builder
 		var blocks []byte
@@ -81,7 +80,7 @@ func (c *fleetCell) generate(model *traffic.Model, events int) (free func()) {
 					page.tally.Add(tally)
 				}
 				blocks = block.Append(blocks, &builder.Columns)
-				page.ends[i] = int32(len(blocks))
+				page.ends = append(page.ends, int32(len(blocks)))
 			}
 			end := used.Add(int64(len(blocks)))
 			page.blocks = room[end-int64(len(blocks)) : end]
@@ -110,7 +109,7 @@ func (c *fleetCell) timeOf(index int) event.Time {
 
 // placeOf returns whose the ith batch of a page is, and its first seq.
 func (c *fleetCell) placeOf(index, i, events int) (event.Producer, event.Seq) {
-	host := c.firstHost + index%c.pagesPerBeat*hostsPerPage + i
+	host := c.firstHost + index%c.pagesPerBeat*hostsPerPage() + i
 	return event.Producer{Host: "host-" + strconv.Itoa(host), Epoch: 1}, event.Seq(1 + index/c.pagesPerBeat*events)
 }
 
@@ -155,7 +154,7 @@ func (c *fleetCell) watermarkAfter(index int) event.Time {
 func (c *fleetCell) page(index int) *reader.Page {
 	page := &reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: 1, Index: uint64(index + 1)}, Watermark: c.watermarkAfter(index), Level: 2}
 	stored, start := &c.stored[index], int32(0)
-	received, events := slices.Clone(stored.blocks), int(stored.tally.Events)/hostsPerPage
+	received, events := slices.Clone(stored.blocks), int(stored.tally.Events)/hostsPerPage()
 	for i, end := range stored.ends {
 		batch := reader.Batch{Encoded: reader.Encoded{Block: received[start:end], Events: events}}
 		batch.Producer, batch.FirstSeq = c.placeOf(index, i, events)
