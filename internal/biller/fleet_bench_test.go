@@ -39,6 +39,7 @@ func BenchmarkFleet(b *testing.B) {
 	for _, c := range []fleetCase{
 		{name: "short", window: short, every: every},
 		{name: "three-distant", window: short, every: every, distant: true, live: 3 * short},
+		{name: "tracked-churn", window: short, every: every, distant: true, tracked: true, life: time.Minute},
 		{name: "shortest", window: 10 * time.Second, every: 3 * time.Second},
 		{name: "short-plain", window: short, every: every, plain: true},
 		{name: "hour-distant", window: time.Hour, every: every, distant: true},
@@ -60,6 +61,8 @@ type fleetCase struct {
 	live     time.Duration // how long events come at their real pace; 30 s if it is not set
 	plain    bool          // otherwise events have two dimensions and a size, and a fifth are of the type usage
 	distant  bool          // whether the database is PostgreSQL, 7 ms away, and not SQLite
+	tracked  bool          // whether the events are a tracker's
+	life     time.Duration // of a sandbox, if it is not 17 minutes
 	byTenant bool
 	absence  time.Duration // for which a host holds the watermark, from the start of the live part
 	behind   bool          // whether the live part is a minute long and has all landed, so that the close is the time to catch up
@@ -70,13 +73,13 @@ type fleetCase struct {
 }
 
 func (c fleetCase) cells(b *testing.B, f *fleetClock) (sources []source) {
-	w := &workload.Workload{Seed: 1, Tenants: *fleetSandboxes / 10, TenantZipf: 1, SandboxesPerHost: *sandboxesPerHost, Lifetime: 17 * time.Minute, Labels: 3}
+	w := &workload.Workload{Seed: 1, Tenants: *fleetSandboxes / 10, TenantZipf: 1, SandboxesPerHost: *sandboxesPerHost, Lifetime: cmp.Or(c.life, 17*time.Minute), Labels: 3}
 	if !c.plain {
 		w.Dimensions, w.Sizes, w.Usage = 2, 1, 0.2
 	}
 	model, pages := traffic.NewModel(w), max(*fleetSandboxes / *sandboxesPerHost / hostsPerPage() / 2, 1)
 	for i := range 2 {
-		served := &fleetCell{fakeCell: fakeCell{id: uint64('a' + i), window: c.window}, fleetClock: f, firstHost: i * pages * hostsPerPage(), pagesPerBeat: pages}
+		served := &fleetCell{fakeCell: fakeCell{id: uint64('a' + i), window: c.window}, fleetClock: f, firstHost: i * pages * hostsPerPage(), pagesPerBeat: pages, tracked: c.tracked}
 		b.Cleanup(served.generate(model, int(time.Duration(*sandboxesPerHost)*fleetBeat/c.every)))
 		sources = append(sources, served)
 	}

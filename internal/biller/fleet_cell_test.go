@@ -39,6 +39,7 @@ type fleetCell struct {
 	fakeCell
 	*fleetClock
 	firstHost, pagesPerBeat int
+	tracked                 bool
 	stored                  []storedPage
 
 	// If heldTenants is set, a host with those tenants is absent from absentFrom to absentUntil.
@@ -74,7 +75,7 @@ func (c *fleetCell) generate(model *traffic.Model, events int) (free func()) {
 			page := &c.stored[index]
 			blocks = blocks[:0]
 			for i, host := range hosts {
-				fillBeat(&builder, host, c.timeOf(index), events)
+				c.fillBeat(&builder, host, c.timeOf(index), events)
 				producer, first := c.placeOf(index, i, events)
 				for _, tally := range builder.Tallies(producer.DigestKey(), first, c.window) {
 					page.tally.Add(tally)
@@ -91,13 +92,15 @@ func (c *fleetCell) generate(model *traffic.Model, events int) (free func()) {
 	return func() { _ = syscall.Munmap(room) }
 }
 
-func fillBeat(builder *event.Builder, host *traffic.Host, start event.Time, events int) {
+func (c *fleetCell) fillBeat(builder *event.Builder, host *traffic.Host, start event.Time, events int) {
 	builder.Reset()
 	var e event.Event
 	for n := range events {
 		now := start.Add(fleetBeat * time.Duration(n) / time.Duration(events))
 		host.Next(now, &e)
-		e.Time = now
+		if e.Time = now; c.tracked && e.Type != event.Usage {
+			track(&e)
+		}
 		builder.Add(&e)
 	}
 }
