@@ -130,9 +130,19 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 	s.LateStepRate = s.pace.rate()
 	err = s.Take(pages)
 	backlogged = s.returning(pages) || backlogged
+	for i := range pages {
+		count += len(pages[i])
+	}
+	if count > 0 {
+		s.copier.then(func() { s.release(pages, weights) })
+	}
+	return count, backlogged, err
+}
+
+// release lets go of each cell's pages, once they have been folded and copied.
+func (s *folding) release(pages [][]*reader.Page, weights []int64) {
 	for i, f := range s.feeds {
 		f.room.Release(weights[i])
-		count += len(pages[i])
 		if n := len(pages[i]); n > 0 {
 			s.tails[i].folded(n, pages[i][n-1].Cursor)
 		}
@@ -141,7 +151,6 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 			page.Release()
 		}
 	}
-	return count, backlogged, err
 }
 
 // returning reports whether some host's backlog is landing. A biller that keeps up with that has
@@ -220,6 +229,7 @@ func (s *folding) handOver() {
 		if sealed == nil {
 			break
 		}
+		s.copier.wait() // the transcript must have the slice's events
 		end := sealed.End
 		for _, t := range s.tails {
 			t.skipTo(end)

@@ -36,7 +36,8 @@ type pass struct {
 	recorder *transcript.Recorder // see keep.go
 	tails    []*tail              // by slot
 	encoder  transcript.Encoder   // for those
-	jobs     chan job             // from folding to closing
+	copier   copier
+	jobs     chan job // from folding to closing
 	pace     backlogPace
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
@@ -84,7 +85,7 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	if !b.pin.Matches(session.Pin()) {
 		return errRepinned
 	}
-	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	p := &pass{biller: b, copier: newCopier(), jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
 	leave, err := p.joinRoster(ctx, session)
 	if err != nil {
 		return err
@@ -220,6 +221,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}
 		stages.Go(func() {
+			defer p.copier.start()()
 			if err := folder.foldLost(reading, saved.Checkpoint); err != nil {
 				stop(err)
 			}
@@ -276,8 +278,10 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })
 		},
 		OnFolded: func(batches []billing.Batch) {
-			w.recorder.Add(batches)
-			p.addToTails(batches)
+			p.copier.then(func() {
+				w.recorder.Add(batches)
+				p.addToTails(batches)
+			})
 		},
 		WrittenOff: func(slot int, m cell.Manifest) (bool, error) { return p.writtenOff(ctx, slot, m) },
 		RecordOf: func(slot int, closedThrough event.Time) (core.Record, error) {

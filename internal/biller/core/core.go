@@ -41,7 +41,7 @@ type Config struct {
 	WrittenOff func(slot int, m cell.Manifest) (bool, error)
 	// RecordOf is called for a cell that has been recovered since the checkpoint, if the last windows closed at the cutoff.
 	RecordOf func(slot int, closedThrough event.Time) (Record, error)
-	// OnFolded, if set, is given the batches of each fold, which it must not keep.
+	// OnFolded, if set, is given the batches of each fold. They are valid for as long as their pages are.
 	OnFolded func([]billing.Batch)
 	// OnDispute, if set, is told when a recovered cell turns out to have other events in a closed window.
 	OnDispute func(billing.Unresolved)

@@ -207,6 +207,7 @@ func (in *Intake) NextPart() *Part {
 	if _, more := in.due(open, sealed); more == event.MaxTime && open >= sealed {
 		part.level = in.early.handed.Through
 	}
+	in.noteSpans()
 	for _, f := range in.feeds {
 		c := sealedCell{opening: f.opening, life: f.cursor.Life, level: f.level, before: f.resumeAt(in.next), seqs: f.seqs.copy(start)}
 		c.manifest = f.lossesIn(start, window)

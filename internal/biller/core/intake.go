@@ -127,7 +127,11 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 }
 
 func (in *Intake) take(pages [][]*reader.Page) error {
-	var batches []billing.Batch
+	count := 0
+	for _, page := range slices.Concat(pages...) {
+		count += len(page.Batches)
+	}
+	batches := make([]billing.Batch, 0, count)
 	before, folded := make([]cell.Cursor, len(in.feeds)), make([][]foldedPage, len(in.feeds))
 	for i, f := range in.feeds {
 		if n := len(pages[i]); n > 0 {
@@ -170,11 +174,6 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		in.config.OnFolded(batches)
 	}
 	in.noteLate(batches)
-	for span := range in.Spans {
-		if span.Window.Add(in.config.Window) > in.next {
-			in.feeds[span.Cell].seqs.add(span.Window, span.Producer, span.After, span.Through)
-		}
-	}
 	for i, f := range in.feeds {
 		if f.opening != nil && !f.ended {
 			if len(pages[i]) > 0 {
@@ -186,6 +185,15 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	in.CutIfDue(in.now, in.Behind)
 	in.cutForLate()
 	return err
+}
+
+// noteSpans gives each feed the seqs that have been folded since the last call.
+func (in *Intake) noteSpans() {
+	for span := range in.Spans {
+		if span.Window.Add(in.config.Window) > in.next {
+			in.feeds[span.Cell].seqs.add(span.Window, span.Producer, span.After, span.Through)
+		}
+	}
 }
 
 // markPages notes how far some pages reached, given one mark for them all. If they begin a new
@@ -320,6 +328,7 @@ func (in *Intake) nextSlice() *Sealed {
 	if slice == nil {
 		return nil
 	}
+	in.noteSpans()
 	in.next = slice.End
 	in.noteSealed(slice)
 	sealed := &Sealed{Slice: slice, recovered: in.recovered}

@@ -70,7 +70,10 @@ func (in *Intake) LostCells() (losses []Loss) {
 
 // TakeLost folds batches that were kept of a lost cell. It must come before any page, since the cell holds no slice back.
 func (in *Intake) TakeLost(batches []billing.Batch) error {
+	in.noteSpans()
 	_, err := in.Fold(batches, in.next)
+	for range in.Spans { // no cell is left to name those events
+	}
 	in.noteLate(batches)
 	if err == nil && in.config.OnFolded != nil {
 		in.config.OnFolded(batches)

@@ -4,7 +4,6 @@
 package fold
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,7 +64,7 @@ type Folder struct {
 	slicer       slicer
 	producers    map[producerKey]*producer
 	all          []*producer
-	folded       []*producer // those of the last Fold
+	spanned      []*producer // those that have spans
 	workers      []*folder
 	closedBefore [][]Progress // by cell; see Recovered
 	uncutFrom    event.Time   // the start of the latest grain
@@ -136,9 +135,10 @@ type producer struct {
 	trail      *trail.Trail // nil until it is needed
 	disorderly bool         // whether one of its events has been placed before an earlier one of the same sandbox
 
-	queue  []*Batch // its part of the present Fold
-	spans  []Span   // of its part of the last
-	weight int
+	queue     []*Batch // its part of the present Fold
+	weight    int      // of those
+	isSpanned bool     // whether Folder.spanned has it
+	spans     []span   // since the last call of Spans
 }
 
 // folder is one worker's scratch space, and its share of the open slices.
@@ -174,75 +174,22 @@ type folder struct {
 // to them. low is the lowest of the cells' watermarks. It returns, by cell, the start of the last
 // grain that the batches' producers have reached.
 func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err error) {
-	const nanosPerEvent, nanosPerShape = 5, 200
 	defer f.Guard.Hold()()
 	f.slicer.low = max(f.slicer.low, low)
-	var producers []*producer
-	total := 0
-	for i := range batches {
-		batch := &batches[i]
-		p := f.producer(producerKey{batch.Cell, batch.Producer})
-		if len(p.queue) == 0 {
-			producers = append(producers, p)
-			p.weight, p.spans = 0, p.spans[:0]
-		}
-		events, shapes := batch.size()
-		weight := nanosPerEvent*events + nanosPerShape*shapes
-		p.queue = append(p.queue, batch)
-		p.weight += weight
-		total += weight
-		f.uncut += events
-	}
-	slices.SortFunc(producers, func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
-	err = f.Guard.Tasks(f.config.Pool, len(producers), total, func(worker, i int) error {
-		for _, batch := range producers[i].queue {
-			if err := f.workers[worker].fold(producers[i], batch); err != nil {
-				return err
-			}
-		}
-		return nil
+	producers, total := f.enqueue(batches)
+	tasks := tasksOf(producers)
+	err = f.Guard.Tasks(f.config.Pool, len(tasks), total, func(worker, i int) error {
+		return f.workers[worker].foldQueues(tasks[i])
 	})
 	latest = make([]event.Time, f.config.Cells)
 	for _, p := range producers {
-		clear(p.queue)
-		p.queue = p.queue[:0]
 		latest[p.cell] = max(latest[p.cell], p.latest)
 	}
 	for _, w := range f.workers {
 		f.slicer.note(w.reaps, w.lived)
 		w.reaps, w.lived = 0, 0
 	}
-	f.folded = producers
 	return latest, err
-}
-
-// Span is consecutive events of one producer, whose times are in one window.
-type Span struct {
-	Cell int
-	event.Producer
-	Window         event.Time // its start
-	After, Through event.Seq
-}
-
-// Spans gives all the events of the last Fold, each producer's in order. The workers have found
-// them in passing, which saves the caller from reading every time again on one core.
-func (f *Folder) Spans(yield func(Span) bool) {
-	for _, p := range f.folded {
-		for _, span := range p.spans {
-			if !yield(span) {
-				return
-			}
-		}
-	}
-}
-
-// addSpan notes the next events of the present Fold.
-func (p *producer) addSpan(window event.Time, after, through event.Seq) {
-	if n := len(p.spans) - 1; n >= 0 && p.spans[n].Window == window && p.spans[n].Through == after {
-		p.spans[n].Through = through
-		return
-	}
-	p.spans = append(p.spans, Span{p.cell, p.Producer, window, after, through})
 }
 
 func (f *Folder) producer(key producerKey) *producer {

@@ -1,0 +1,127 @@
+package fold
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
+)
+
+// Each producer is a lane: one worker folds all of its batches of a Fold, and shares nothing of it with another. A fleet
+// of 100,000 hosts has five events in a batch, so nothing here may cost much for each batch.
+
+// enqueue gives each batch to its producer. It returns those producers, and about how many nanoseconds they will take.
+func (f *Folder) enqueue(batches []Batch) (producers []*producer, total int) {
+	const nanosPerEvent, nanosPerShape, nanosPerBatch, perTask = 5, 200, 400, 256
+	owners := make([]*producer, len(batches))
+	_ = f.config.Pool.Do((len(batches)+perTask-1)/perTask, len(batches)*nanosPerBatch, func(_, task int) error {
+		for i := task * perTask; i < min((task+1)*perTask, len(batches)); i++ {
+			owners[i] = f.producers[producerKey{batches[i].Cell, batches[i].Producer}]
+		}
+		return nil
+	})
+	for i, p := range owners {
+		for next := i; i%warm.Together == 0 && next < min(i+warm.Together, len(owners)); next++ {
+			if owners[next] != nil {
+				runtime.KeepAlive(owners[next].weight + 1)
+			}
+		}
+		batch := &batches[i]
+		if p == nil {
+			p = f.producer(producerKey{batch.Cell, batch.Producer})
+		}
+		if len(p.queue) == 0 {
+			producers, p.weight = append(producers, p), 0
+		}
+		if !p.isSpanned {
+			f.spanned, p.isSpanned = append(f.spanned, p), true
+		}
+		events, shapes := batch.size()
+		weight := nanosPerEvent*events + nanosPerShape*shapes + nanosPerBatch
+		p.queue = append(p.queue, batch)
+		p.weight += weight
+		total += weight
+		f.uncut += events
+	}
+	return producers, total
+}
+
+// tasksOf gives each heavy producer a task, the heaviest first, and then groups the light ones. It reorders them.
+func tasksOf(producers []*producer) (tasks [][]*producer) {
+	const heavy, lightPerTask = 10_000, 16
+	count := 0
+	for i, p := range producers {
+		if p.weight >= heavy {
+			producers[i], producers[count] = producers[count], p
+			count++
+		}
+	}
+	slices.SortFunc(producers[:count], func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
+	tasks = slices.AppendSeq(tasks, slices.Chunk(producers[:count], 1))
+	return slices.AppendSeq(tasks, slices.Chunk(producers[count:], lightPerTask))
+}
+
+// foldQueues folds the batches of some producers.
+func (w *folder) foldQueues(producers []*producer) error {
+	for _, p := range producers {
+		warm.Slice(unsafe.Slice(p, 1))
+	}
+	for _, p := range producers {
+		warm.Slice(unsafe.Slice(p.queue[0], 1))
+		warm.Slice(p.spans[max(len(p.spans)-1, 0):])
+		warm.Slice(p.open[:min(len(p.open), 1)])
+	}
+	for _, p := range producers {
+		warm.Start(p.queue[0].Encoded.Block)
+	}
+	for _, p := range producers {
+		for _, batch := range p.queue {
+			if err := w.fold(p, batch); err != nil {
+				return err
+			}
+		}
+		clear(p.queue)
+		p.queue = p.queue[:0]
+	}
+	return nil
+}
+
+// Span is consecutive events of one producer, whose times are in one window.
+type Span struct {
+	Cell int
+	event.Producer
+	Window         event.Time // its start
+	After, Through event.Seq
+}
+
+// span is a Span of a known producer.
+type span struct {
+	window         event.Time
+	after, through event.Seq
+}
+
+// Spans takes out all the events that have been folded since the last call, each producer's in order. The workers have
+// found them in passing, which saves the caller from reading every time again on one core.
+func (f *Folder) Spans(yield func(Span) bool) {
+	wanted := true
+	for _, p := range f.spanned {
+		for _, s := range p.spans {
+			wanted = wanted && yield(Span{p.cell, p.Producer, s.window, s.after, s.through})
+		}
+		p.spans, p.isSpanned = p.spans[:0], false
+	}
+	clear(f.spanned)
+	f.spanned = f.spanned[:0]
+}
+
+// addSpan notes the next events.
+func (p *producer) addSpan(window event.Time, after, through event.Seq) {
+	if n := len(p.spans) - 1; n >= 0 && p.spans[n].window == window && p.spans[n].through == after {
+		p.spans[n].through = through
+		return
+	}
+	p.spans = append(p.spans, span{window, after, through})
+}
