@@ -13,7 +13,8 @@ import (
 
 // meterTable is the sums of a draft's meters. It has no pointer for each, as there may be millions.
 type meterTable struct {
-	sums     []meterSum // open-addressed, and at most three quarters full
+	sums     []meterSum  // open-addressed, and at most three quarters full
+	tags     tags.Column // in step with sums
 	used     int
 	sumBytes int // about what those take when they are encoded
 
@@ -34,7 +35,7 @@ type meterSum struct {
 
 func (t *meterTable) bytes() int {
 	const bytesPerKind = 64
-	return int(unsafe.Sizeof(meterSum{}))*len(t.sums) + bytesPerKind*len(t.kinds) + t.kindBytes + cap(t.encoded)
+	return int(unsafe.Sizeof(meterSum{}))*len(t.sums) + len(t.tags) + bytesPerKind*len(t.kinds) + t.kindBytes + cap(t.encoded)
 }
 
 // encodedBytes is about how much append gives.
@@ -54,25 +55,31 @@ func (t *meterTable) number(kind []byte) uint32 {
 	return number
 }
 
-func (t *meterTable) home(s *meterSum) uint64 {
-	return (uint64(s.tenant)<<32 | uint64(s.kind)) * 0x9e3779b97f4a7c15 >> 32 & uint64(len(t.sums)-1)
+func (t *meterTable) home(s *meterSum) int {
+	return int((uint64(s.tenant)<<32|uint64(s.kind))*0x9e3779b97f4a7c15>>32) & (len(t.sums) - 1)
 }
 
-// slot returns the one that has the same tenant and kind as s, or else the empty one where those belong.
-func (t *meterTable) slot(s *meterSum) *meterSum {
-	for i := t.home(s); ; i++ {
-		if slot := &t.sums[i&uint64(len(t.sums)-1)]; slot.kind == 0 || slot.kind == s.kind && slot.tenant == s.tenant {
-			return slot
+// find returns the place of the slot that has the same tenant and kind as s, or else the empty one where those belong.
+func (t *meterTable) find(s *meterSum) int {
+	for i := t.home(s); ; i = (i + 1) & (len(t.sums) - 1) {
+		if slot := &t.sums[i]; slot.kind == 0 || slot.kind == s.kind && slot.tenant == s.tenant {
+			return i
 		}
 	}
+}
+
+func (t *meterTable) put(at int, s *meterSum) {
+	t.sums[at] = *s
+	t.tags.Set(at, s.tenant)
 }
 
 func (t *meterTable) grow() {
 	old := t.sums
 	t.sums = make([]meterSum, max(4*len(old), 8))
+	t.tags = make(tags.Column, tags.Bytes*len(t.sums))
 	for i := range old {
 		if old[i].kind != 0 {
-			*t.slot(&old[i]) = old[i]
+			t.put(t.find(&old[i]), &old[i])
 		}
 	}
 }
@@ -87,9 +94,10 @@ func (t *meterTable) add(sums []meterSum) {
 	}
 	for i := range sums {
 		s := &sums[i]
-		switch slot := t.slot(s); {
+		at := t.find(s)
+		switch slot := &t.sums[at]; {
 		case slot.kind == 0:
-			*slot = *s
+			t.put(at, s)
 			t.used++
 			t.sumBytes += len(t.kinds[s.kind-1]) + numbersBytes
 		case (slot.sum+s.sum < slot.sum) != (s.sum < 0) || slot.events == math.MaxUint32:
@@ -138,7 +146,7 @@ func (t *meterTable) append(dst []byte, starts *[]uint32, column *tags.Column) [
 
 // copyTo adds some tenants' meters to another table.
 func (t *meterTable) copyTo(to *meterTable, wanted *tags.Wanted) {
-	for i := range t.sums {
+	for i := range wanted.In(t.tags) {
 		if s := &t.sums[i]; wanted.Has(s.tenant) && s.kind != 0 {
 			to.encoded = t.appendSum(to.encoded, s)
 		}

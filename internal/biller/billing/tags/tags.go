@@ -21,6 +21,11 @@ type Column []byte
 // Add appends the tag of a tenant's record.
 func (c *Column) Add(tenant uint32) { *c = binary.LittleEndian.AppendUint16(*c, uint16(tenant)) }
 
+// Set gives the record at an index to a tenant.
+func (c *Column) Set(i int, tenant uint32) {
+	binary.LittleEndian.PutUint16((*c)[i*Bytes:], uint16(tenant))
+}
+
 // Remove drops the tag at an index, and puts the last tag in its place.
 func (c *Column) Remove(i int) {
 	last := len(*c) - Bytes
