@@ -12,14 +12,17 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -115,18 +118,22 @@ func (c fleetCase) run(b *testing.B) {
 	}
 	f := &fleetClock{from: end.Add(-live - 4*c.every), liveFrom: end.Add(-live), until: end.Add(afterwards), warmed: make(chan struct{})}
 	sources, config := c.cells(b, f), c.config(b)
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(HeapLimit(config.Memory)))
+	defer LimitHeap(config.Memory, slog.New(slog.DiscardHandler))()
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	if c.beside != nil {
 		defer c.beside(ctx, f, &config)(b)
 	}
 	var slowest, cpu time.Duration
+	var peak atomic.Uint64
 	goLive := sync.OnceFunc(func() {
 		time.AfterFunc(time.Duration(*fleetSandboxes)*time.Microsecond, func() {
 			profileFleet("cpu", pprof.StartCPUProfile)
 			f.liveAt, cpu = time.Now().Add(-landed), cpuTime()
 			close(f.warmed)
+			for clock.Sleep(ctx, fleetBeat) {
+				peak.Store(max(peak.Load(), mappedBytes()))
+			}
 		})
 	})
 	config.OnWatermark = func(t event.Time) {
@@ -146,6 +153,7 @@ func (c fleetCase) run(b *testing.B) {
 			slowest = max(slowest, took)
 		}
 		if closed == end {
+			b.ReportMetric(float64(peak.Load()>>20), "peak-MiB")
 			reportFleet(b, slowest, (cpuTime()-cpu).Seconds()/(time.Since(f.liveAt)-landed).Seconds())
 			stop()
 		}
@@ -194,8 +202,14 @@ func reportFleet(b *testing.B, slowest time.Duration, cores float64) {
 	b.ReportMetric(slowest.Seconds()*1e3, "close-ms")
 	b.ReportMetric(cores, "cores")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
-	b.ReportMetric(float64(memory.Sys>>20), "peak-MiB")
 	b.ReportMetric(0, "ns/op")
+}
+
+// mappedBytes is the memory that the runtime has not given back. It leaves out the cells' blocks.
+func mappedBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() - samples[1].Value.Uint64()
 }
 
 func profileFleet(kind string, write func(io.Writer) error) {

@@ -19,14 +19,21 @@ import (
 func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 	const interval, warnInterval = 250 * time.Millisecond, 10 * time.Minute
 	before := debug.SetMemoryLimit(HeapLimit(memory))
+	usual := debug.SetGCPercent(100)
+	debug.SetGCPercent(usual)
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
 		var warnedAt time.Time
 		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		for limit := HeapLimit(memory); clock.Sleep(ctx, interval); {
+		for limit, percent := HeapLimit(memory), usual; clock.Sleep(ctx, interval); {
 			metrics.Read(sample)
-			if needed := heapLimitAt(memory, int64(sample[0].Value.Uint64())); needed != limit {
+			live := int64(sample[0].Value.Uint64())
+			if suits := min(usual, gcPercentAt(live)); suits != percent {
+				percent = suits
+				debug.SetGCPercent(percent)
+			}
+			if needed := heapLimitAt(memory, live); needed != limit {
 				limit = needed
 				debug.SetMemoryLimit(limit)
 			}
@@ -40,6 +47,7 @@ func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 		stop()
 		running.Wait()
 		debug.SetMemoryLimit(before)
+		debug.SetGCPercent(usual)
 	}
 }
 
@@ -55,3 +63,10 @@ func residentBytes() int64 {
 
 // heapLimitAt is HeapLimit, unless that leaves a live heap less than an eighth to grow by between collections.
 func heapLimitAt(memory, live int64) int64 { return max(HeapLimit(memory), live+live/8) }
+
+// gcPercentAt lets a large heap grow by only 768 MiB or a sixth between collections. It has few pointers, so those cost little. The
+// biller then uses the same pages again, and does not fill its limit with garbage. On some machines a fresh page is very slow.
+func gcPercentAt(live int64) int {
+	const growth = 768 << 20
+	return int(max(100*growth/max(live, 1<<20), 100/6))
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -148,7 +149,12 @@ func AppendBatch(dst []byte, b *billing.Batch) []byte {
 	for _, n := range []uint64{uint64(b.Epoch), uint64(b.FirstSeq), uint64(b.Encoded.Events)} {
 		dst = binary.AppendUvarint(dst, n)
 	}
-	return varint.AppendSized(dst, b.Encoded.Block)
+	if b.IDBytes == 0 {
+		return varint.AppendSized(dst, b.Encoded.Block)
+	}
+	head := b.Encoded.Block[:len(b.Encoded.Block)-b.IDBytes]
+	dst = binary.AppendUvarint(dst, uint64(len(head)+len(block.NoIDs)))
+	return append(append(dst, head...), block.NoIDs...)
 }
 
 // ReadBatches decodes a page with batches from so many cells.

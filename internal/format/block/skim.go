@@ -12,6 +12,8 @@ import (
 // until the next batch. The zero value is ready.
 type Skimmer struct {
 	Gists []Gist
+	// IDBytes is how many bytes at the end of the block are its ids. NoIDs can take their place.
+	IDBytes int
 
 	decoded []event.Shape // those of Take, or nil after Skim
 	columns event.Columns
@@ -36,7 +38,7 @@ type word struct {
 func (s *Skimmer) Skim(data []byte) (*event.Columns, error) {
 	c := &s.columns
 	c.Reset()
-	s.Gists, s.decoded, s.strings = s.Gists[:0], nil, s.strings[:0]
+	s.Gists, s.IDBytes, s.decoded, s.strings = s.Gists[:0], 0, nil, s.strings[:0]
 	if err := checkHead(data); err != nil {
 		return nil, err
 	}
@@ -53,7 +55,7 @@ func (s *Skimmer) Skim(data []byte) (*event.Columns, error) {
 			s.readAmounts()
 		}
 		r.moves(c)
-		r.Take(r.Len()) // the ids
+		s.IDBytes = len(r.Take(r.Len()))
 	}
 	if !r.Done() {
 		return nil, ErrMalformed

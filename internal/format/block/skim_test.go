@@ -37,6 +37,9 @@ func checkSkim(fatalf func(string, ...any), skimmer *block.Skimmer, data []byte)
 		!slices.Equal(got.Amounts, want.Amounts) || !slices.Equal(got.Moves, want.Moves) {
 		fatalf("got %+v, want %+v", got, want)
 	}
+	if head := block.BeforeIDs(data, new(event.Columns)); len(head) != len(data)-skimmer.IDBytes {
+		fatalf("%d of %d bytes are ids, and %d are not", skimmer.IDBytes, len(data), len(head))
+	}
 	var taker block.Skimmer
 	taker.Take(&want)
 	meanings := map[block.Hash]string{}

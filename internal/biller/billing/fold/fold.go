@@ -35,6 +35,8 @@ type Batch struct {
 	// Highest is the highest of the times at which the events are due, and Delays has those that are due late. Fold sets both.
 	Highest event.Time
 	Delays  []Delay
+	// IDBytes is how many bytes at the end of Encoded are ids, which no bill needs. Fold sets it.
+	IDBytes int
 }
 
 // size returns how many events and shapes the batch has, or may have.
@@ -129,6 +131,8 @@ type producer struct {
 
 	tracking
 	keptTracks, keptText int        // so much was left by the last weeding
+	grows                bool       // whether that dropped under a quarter as many tracks as had been added
+	stops                int        // since then
 	counted              int64      // of its bytes, among the workers'
 	oldest               event.Time // no step that has yet to be filed has an earlier slice
 
@@ -219,7 +223,7 @@ func (w *folder) skim(batch *Batch) (*event.Columns, error) {
 		return c, nil
 	}
 	c, err := w.skimmer.Skim(batch.Encoded.Block) // decoded only now, the events never leave this core's cache
-	if err == nil && c.Len() != batch.Encoded.Events {
+	if batch.IDBytes = w.skimmer.IDBytes; err == nil && c.Len() != batch.Encoded.Events {
 		err = fmt.Errorf("it has %d events, not %d", c.Len(), batch.Encoded.Events)
 	}
 	return c, err

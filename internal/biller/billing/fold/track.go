@@ -202,6 +202,7 @@ func (w *folder) beginRecord(p *producer, t *track, slice event.Time, kind event
 // stop follows a hibernate or reap.
 func (w *folder) stop(p *producer, t *track, kind event.Type) {
 	t.lease = unknown
+	p.stops++
 	if p.latest > t.slice {
 		t.due = p.latest
 	}

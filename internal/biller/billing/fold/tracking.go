@@ -94,6 +94,9 @@ func (k *tracking) reindex() {
 func (p *producer) slack() int { return p.keptTracks/8 + 32 }
 
 func (p *producer) needsWeeding() bool {
+	if p.grows && p.stops <= p.slack() { // as after a restart, when weeding would copy each track nine times and drop none
+		return len(p.tracks) > 2*p.keptTracks+p.slack() || len(p.text) > 4*p.keptText+16*p.keptTracks+1024
+	}
 	return len(p.tracks) > p.keptTracks+p.slack() || len(p.text) > 2*p.keptText+16*p.keptTracks+1024
 }
 
@@ -117,6 +120,7 @@ func (w *folder) weed(p *producer, keep func(*track) bool) {
 	}
 	w.desk.keepText(kept.text)
 	kept.tracks, kept.text = refill(p.tracks, kept.tracks), refill(p.text, kept.text)
+	p.grows, p.stops = 4*(len(p.tracks)-len(kept.tracks)) < len(p.tracks)-p.keptTracks, 0
 	p.tracking, p.keptTracks, p.keptText = kept, len(kept.tracks), len(kept.text)
 	p.reindex()
 }
