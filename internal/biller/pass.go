@@ -85,7 +85,7 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	if !b.pin.Matches(session.Pin()) {
 		return errRepinned
 	}
-	p := &pass{biller: b, copier: newCopier(), jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
 	leave, err := p.joinRoster(ctx, session)
 	if err != nil {
 		return err
@@ -221,7 +221,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}
 		stages.Go(func() {
-			defer p.copier.start()()
+			defer p.copier.wait()
 			if err := folder.foldLost(reading, saved.Checkpoint); err != nil {
 				stop(err)
 			}
