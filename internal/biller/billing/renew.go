@@ -58,13 +58,12 @@ func isRenewable(sb *state.Sandbox) bool {
 
 // renewAll joins to its sandbox each renewal that renewPacked takes, and returns the other records.
 func (w *worker) renewAll(records []foundRecord) []foundRecord {
-	const together = warm.Together / 4 // each has several lines
+	const together = warm.Together / 2 // each has two or three lines
 	others := records[:0]
 	for some := range slices.Chunk(records, together) {
 		for _, r := range some {
 			if r.sandbox != 0 {
 				w.shard.Warm(int(r.sandbox - 1))
-				warm.Start(w.parts[r.part][r.at:])
 			}
 		}
 		for _, r := range some {

@@ -25,10 +25,11 @@ func Slice[T any](values []T) {
 	runtime.KeepAlive(sum)
 }
 
-// Start fetches the first three lines of some bytes, or as many as they have.
+// Start fetches the first 112 of some bytes, which are a whole record as a rule.
 func Start(bytes []byte) {
+	const half = 56
 	if last := len(bytes) - 1; last >= 0 {
-		runtime.KeepAlive(bytes[0] + bytes[min(lineBytes, last)] + bytes[min(2*lineBytes, last)])
+		runtime.KeepAlive(bytes[0] + bytes[min(half, last)] + bytes[min(2*half-1, last)])
 	}
 }
 
