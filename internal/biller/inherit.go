@@ -37,5 +37,6 @@ func (w *writer) inheritance(ctx context.Context) (*transcript.Progress, error) 
 	if last := w.session.Last(); left == nil || last == nil || !left.Extends(last.Through(), last.Lives) {
 		return nil, err
 	}
+	w.Log.Info("going on with the transcript that the last leader has left", "from", left.From, "through", left.Through)
 	return left, nil
 }
