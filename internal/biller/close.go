@@ -57,9 +57,9 @@ type mergeResult struct {
 	err error
 }
 
-func newClosing(p *pass, closer *core.Closer, w *writer, last *core.Checkpoint) *closing {
+func newClosing(p *pass, closer *core.Closer, w *writer, last *core.Checkpoint, standby *standby) *closing {
 	const loadedPerSaved = 4 // about
-	c := &closing{pass: p, closer: closer, writer: w, last: last, merged: make(chan mergeResult, 1)}
+	c := &closing{pass: p, closer: closer, writer: w, last: last, standby: standby, merged: make(chan mergeResult, 1)}
 	c.noteSaved(closer.Book().Bytes() / loadedPerSaved) // so that a restart catches up before it saves a large state again
 	if last != nil && last.Transcript != nil {
 		c.unsaved, c.billedAt, c.staleAt = true, time.Now(), c.staleAt-(last.Through()-last.AsOf)

@@ -41,6 +41,9 @@ func (c *closing) commitWindow(window *core.Window) error {
 			return c.writer.commit(window, ending)
 		}
 	}
+	if c.unkept.windows == 0 && c.closer.Book().Bytes() >= largeBook {
+		c.Log.Info("a window waits for the state to be saved", "window", window.Start, "for_late_events", c.closer.Book().NeedsSaving())
+	}
 	c.unkept.add(window)
 	if err := c.writer.commit(window, nil); err != nil || c.maySaveLater() {
 		return err

@@ -241,8 +241,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		if p.Beside != nil {
 			stages.Go(func() { p.Beside(reading, intake) })
 		}
-		closing := newClosing(p, closer, w, saved.Checkpoint)
-		closing.standby = standby
+		closing := newClosing(p, closer, w, saved.Checkpoint, standby)
 		if standby != nil {
 			p.vigil.Need(standby.inherited)
 		}
