@@ -182,8 +182,7 @@ func (s *folding) report() {
 	const stallLogInterval = time.Minute
 	low, now := s.Low(), time.Now()
 	s.low.Store(int64(low))
-	lives := slices.Clone(s.lives)
-	s.copier.then(func() { s.recorder.Reach(low, lives) })
+	s.copier.then(func() { s.recorder.Reach(low, s.lives) })
 	s.latest.Store(int64(s.Latest()))
 	if watermark := s.LowWatermark(); watermark > s.watermark {
 		if s.watermark = watermark; s.OnWatermark != nil {
