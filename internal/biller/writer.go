@@ -216,7 +216,7 @@ func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
 		resting, wake := context.WithTimeout(ctx, time.Second) // to see whether a sweep has become due
 		err := w.update(resting, func() bool {
 			write, unnamed = w.next()
-			needsStreams = !streaming && !(w.transcript.isEmpty() && w.state.isEmpty())
+			needsStreams = !streaming && (!w.transcript.isEmpty() || !w.state.isEmpty())
 			writes = len(unnamed)+len(write.Tenants) > 0 || write.Checkpoint != nil
 			finished = w.finishing && w.isStored() && w.transcript.isEmpty()
 			return needsStreams || writes || finished || sweep

@@ -92,7 +92,7 @@ const fingerprintColumns = "; ALTER TABLE windows ADD fingerprint BIGINT; ALTER 
 const rosterTable = "; CREATE TABLE running_billers (name TEXT PRIMARY KEY, renewed_at TIMESTAMPTZ NOT NULL, files TEXT NOT NULL)"
 
 const (
-	// A row's own lines have its window for a for_window_start. Those of adjustments are on no sheet.
+	// A row's own lines have its window for a for_window_start.
 	// Only the pieces of a batch in line_batches count.
 	linesTable = `;
 CREATE TABLE line_batches (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, batch BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
@@ -101,6 +101,7 @@ CREATE TABLE line_pieces (
 	for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, words TEXT NOT NULL, lines TEXT NOT NULL,
 	PRIMARY KEY (window_start, batch, piece));
 CREATE INDEX line_pieces_by_sheet ON line_pieces (sheet, window_start)`
+	// NoSheet is the sheet of the pieces that have the lines of adjustments.
 	NoSheet = -1
 )
 
