@@ -62,7 +62,11 @@ type Cutoff struct {
 	UsageShare    float64 `json:"usage_share"`    // billed within onTime
 	RefundedShare float64 `json:"refunded_share"` // billed, and then taken back
 	RowsChecked   int     `json:"rows_checked"`
+	// Unproven says that the run ended before a window was complete, so that the totals could not be checked.
+	Unproven bool `json:"unproven"`
 }
+
+func (r *Report) unproven() bool { return r.Cutoff != nil && r.Cutoff.Unproven }
 
 // verifyCutoff checks each biller's windows and sampled rows against its cells.
 func (r *Report) verifyCutoff(v *check.Violations, w *workload.Workload, all *Record) {
@@ -154,4 +158,5 @@ func (r *Report) measureCutoff(w *workload.Workload, hosts []workload.Host, all 
 	}
 	r.PassedHealthy = len(healthy)
 	r.Cutoff = &Cutoff{Passed: len(passed), UsageShare: prompt / max(final, 1), RefundedShare: refunded / max(final, 1)}
+	r.Cutoff.Unproven = slices.ContainsFunc(all.Billers, func(b Biller) bool { return b.Unproven })
 }

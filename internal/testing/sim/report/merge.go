@@ -128,7 +128,9 @@ func Merge(records []*Record) (*Report, error) {
 		r.verifyCutoff(&violations, w, all)
 		verify(&violations, w, hosts, all)
 		verifyListings(&violations, w, all)
-		r.checkUsage(&violations, w, all)
+		if !r.unproven() {
+			r.checkUsage(&violations, w, all)
+		}
 	}
 	r.measureCells(w, hosts, all)
 	r.measureStore(all.Replicas)
@@ -146,7 +148,7 @@ func Merge(records []*Record) (*Report, error) {
 	r.Violations = violations.List()
 	r.OK = len(r.Violations) == 0
 	r.HealthySavedShare = 1 - float64(all.HealthyUnsaved)/float64(max(all.HealthyOffered, 1))
-	r.Counts = r.OK && !r.Light && r.HealthySavedShare >= leastSavedShare && r.DroppedHealthy == 0
+	r.Counts = r.OK && !r.Light && !r.unproven() && r.HealthySavedShare >= leastSavedShare && r.DroppedHealthy == 0
 	return r, nil
 }
 
@@ -299,7 +301,7 @@ func (r *Report) measureBiller(w *workload.Workload, b *Biller, proofs []Close, 
 		r.Billed += window.Events
 	}
 	disturbances := w.Faults
-	if backlog := w.Backlog; backlog.Hosts > 0 {
+	if backlog := w.Backlog; backlog.Hosts > 0 && !r.unproven() {
 		done := b.BacklogRead
 		for _, c := range proofs {
 			if c.End <= 0 || c.End < backlog.ReturnAt {

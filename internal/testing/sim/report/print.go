@@ -60,7 +60,7 @@ func (r *Report) Summary() string {
 	if r.SwappedMS > 0 {
 		line("spare", "swapped in after %.0f ms", r.SwappedMS)
 	}
-	if back := r.Return; back.Events > 0 {
+	if back := r.Return; back.Events > 0 && !r.unproven() {
 		read := ""
 		if back.ReadSeconds > 0 {
 			read = fmt.Sprintf("read in %.2f s, ", back.ReadSeconds)
@@ -78,6 +78,8 @@ func (r *Report) Summary() string {
 	}
 	if r.Light {
 		line("", "the hosts were light, so this run is only for tuning and its figures do not count")
+	} else if r.unproven() {
+		line("", "the last window passed hosts, and the next is too far off: the totals were not checked, and the figures do not count")
 	} else if r.OK && !r.Counts {
 		line("", "but the figures do not count: healthy hosts saved %.3f%% of their load, and %d were dropped", 100*r.HealthySavedShare, r.DroppedHealthy)
 	}

@@ -116,6 +116,7 @@ type Biller struct {
 	Charged     *truth.Account  // in the windows before Workload.AccountedUntil
 	Early       *EarlyRows      // if it closed by tenant
 	Dues        *BillerDues     // if it closed at the cutoff
+	Unproven    bool            // the last of its windows passed hosts, and the next was too far off to wait for
 	Listings    []check.Listing // the drops in each window's bill
 	CPU         time.Duration   // of the busier process, if there is a standby
 	Windows     int
