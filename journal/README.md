@@ -122,7 +122,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [445](445-checking-the-drop-again.md): The checkers of `--ack landed` allow no more than its promises, with one exception.
 - [412](412-shipping-lazily.md): Hosts ship lazily, unless somebody waits.
 - [413](413-finding-the-new-leader.md): A new leader announces itself on the hosts' idle connections.
-- [414](414-the-leaders-loop-and-sockets.md): The leader visits only the sessions that are due, and has one goroutine for each.
+- [414](414-the-leaders-loop-and-sockets.md): The leader visits only the sessions that are due, and had one goroutine for each until 1480.
+- [1480](1480-hosts-are-read-in-rounds.md): Hosts are read and answered in rounds.
 - [450](450-the-big-cell-on-separate-machines.md): The big cell on separate machines.
 - [505](505-where-a-large-cell-waits.md): A large cell waits for its leader's network and collector.
 - [506](506-relays.md): Followers relay hosts' live messages on the idle connections.
@@ -157,6 +158,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [400](400-spare-replicas.md): A spare replica votes in place of a dead one.
 - [401](401-lossy-links.md): A leader with lossy links gives way.
 - [402](402-elections-on-a-saturated-machine.md): A stalled leader gets a grace, and followers campaign in order.
+- [1481](1481-a-closed-port-starts-the-election.md): A closed port starts the election.
 - [403](403-parcels-in-batches.md): A copy of the log fetches parcels in batches.
 - [435](435-rescuer-keeps-going.md): A rescuer that keeps going.
 - [436](436-full-disks.md): A full disk is forecast, and billed history can give way.

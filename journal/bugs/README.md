@@ -987,10 +987,13 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3403](bug-3403-reordered-meters-doubled-in-an-upgrade.md) | operating | closed | equal meters of 0.5.0 doubled if a history reordered them | `TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory` |
 | [3404](bug-3404-a-restored-journal-doubled-old-meters.md) | operating | closed | a restored journal doubled the meters of 0.5.0 | `TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease` |
 | [3405](bug-3405-a-crowded-agent-was-slow.md) | agent | closed | an agent with 99,000 sandboxes took five times the CPU | `TestBug3405ALargeHeapHasRoomForGarbage` |
+| [3500](bug-3500-a-live-trail-had-holes.md) | biller | closed | the trail lacked recent events of a slow host | `TestBug3500ALateStopAfterALargeLiveBatchReadsNoCell` |
 | [3520](bug-3520-a-standby-went-by-its-own-last-save.md) | biller | closed | a standby went by its own last save | `TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews` |
 | [3540](bug-3540-a-busy-biller-took-a-cell-for-silent.md) | biller | closed | a biller that was behind took a cell for silent | `TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller` |
 | [3560](bug-3560-a-future-time-takes-an-earlier-clocks-error.md) | agent | **open** | a time in the future takes an earlier clock's error | `TestCutoff` |
 | [3561](bug-3561-a-guest-shook-hands-for-ever.md) | checks | closed | a copy whose epoch had left shook hands for ever | `TestCutoff` |
+| [3580](bug-3580-a-stall-overloaded-a-large-cell.md) | store | closed | a stall overloaded a large cell, which then never ended it | `TestAStallAddsLittleToTheLeadersWork` |
+| [3581](bug-3581-a-follower-on-a-slow-link-got-the-log-three-times.md) | store | closed | a follower on a slow link was sent the log three times | `TestAFollowerOnASlowLinkIsSentTheLogAboutOnce` |
 | [3600](bug-3600-a-wiped-biller-failed-the-simulation.md) | checks | closed | a wiped biller failed the simulation | `TestP9EachRowAtTheCutoffHasWhatWasDue` |
 | [3620](bug-3620-a-simulated-machine-missed-its-start.md) | checks | closed | a simulated machine missed a start that was fixed in advance | `TestAStandbyOnItsOwnMachineGoesOn` |
 | [3621](bug-3621-a-test-hoped-that-hosts-return-together.md) | store | closed | a test hoped that its hosts would return together | `TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach` |
