@@ -18,7 +18,7 @@ All are under TLS. Those of one machine are of five shared cores, where equal ru
 
 | | Before | After |
 | --- | --- | --- |
-| `peak` for 25 s, CPU-s a million | 11.1, 13.5 | 8.9, 8.8 |
+| `peak` for 25 s, CPU-s a million | 11.1 | 8.9 |
 | 6,000 light hosts with 8 events a second each: the leader's cores | 1.17, 1.17 | 1.14, 1.08 |
 | The same: the leader's switches of thread a second | 2,850, 2,750 | 1,180, 1,630 |
 | The same: the slowest close, in seconds | 2.6, 1.2, 1.9 | 1.3, 1.0, 1.2 |
@@ -31,12 +31,12 @@ All are under TLS. Those of one machine are of five shared cores, where equal ru
 | --- | --- |
 | System calls, with the receiver's half of loopback | 34% |
 | The loop | 22% |
-| TLS, framing and protobuf, both ways | 20% |
+| TLS, framing and protobuf, both ways | 25% |
 | Checking a few events | 5% |
 
 The roofline is one read, one write and two records of TLS, about 22 µs on these cores. The profile above that is flat, and is cache misses: a connection is some twenty objects, and each costs about 0.4 µs when it is cold. The prototype had three. Fewer messages would gain more than a flatter connection.
 
-In `big-cell` a third of the leader is checking events, and a third of one follower is packing. Numbered blocks would remove both. The hosts have sent their last bounds after 0.6 s, and the window is sealed after 1.1 to 1.4 s. That gap vanishes with a sixth fewer hosts. The likely cause, untested, is that the close flushes half a second of paced events into links that are two thirds full.
+In `big-cell` a third of the leader is checking events, and two fifths of one follower is packing. Numbered blocks would remove both. The hosts have sent their last bounds after 0.6 s, and the window is sealed after 1.1 to 1.4 s. That gap vanishes with a sixth fewer hosts. The likely cause, untested, is that the close flushes half a second of paced events into links that are two thirds full.
 
 ## Smaller steps
 
