@@ -23,7 +23,8 @@ All are under TLS. Those of one machine are of five shared cores, where equal ru
 | The same: the leader's switches of thread a second | 2,850, 2,750 | 1,180, 1,630 |
 | The same: the slowest close, in seconds | 2.6, 1.2, 1.9 | 1.3, 1.0, 1.2 |
 | 36 million events return, seconds until billed | 9.0, 7.5, 8.3 | 6.9, 8.9, 8.0 |
-| `big-cell` on 13 machines: the leader's cores | 3.8, with grants | 2.9, with none |
+| `big-cell` with no grants on 13 machines, one profile of 30 s: the leader's cores, and its loop's | 3.2, 0.59 | 2.9, 0.47 |
+| The same: the followers' cores, with whatever packing fell in the profile | 2.5, 1.4 | 1.7, 1.1 |
 
 **The gain in a busy cell is far less than the prototype suggested.** Under load Go already batched its wake-ups. What is left of a small message, about 55 µs:
 
