@@ -108,15 +108,18 @@ func PagedSheet(table string) string {
 // pagedViews is the statements that have the four views show the pages too.
 func (d *Dialect) pagedViews() string {
 	const (
-		// Each OFFSET has a value worked out once, and not at each use.
-		records = ` AS s JOIN line_batches USING (window_start, commit_number) JOIN bill_pages AS p USING (window_start, batch),
-	LATERAL (SELECT data || '' AS data, CAST(CAST('x' || encode(substring(data FROM 2 FOR 4), 'hex') AS BIT(32)) AS INTEGER) AS size OFFSET 0) AS fetched,
+		// Each OFFSET has a value worked out once, and not at each use. The first also has the pages looked up for each sheet:
+		// in a plain join the planner would expect almost no rows, and so read all sheets for one tenant, or all tenants for each page.
+		records = `%s AS s, LATERAL (
+		SELECT data || '' AS data, CAST(CAST('x' || encode(substring(data FROM 2 FOR 4), 'hex') AS BIT(32)) AS INTEGER) AS size
+		FROM bill_pages AS p WHERE p.window_start = s.window_start AND p.sheet = %s AND %s
+		AND batch = (SELECT batch FROM line_batches AS b WHERE b.window_start = s.window_start AND b.commit_number = s.commit_number) OFFSET 0) AS fetched,
 	LATERAL (SELECT CAST(convert_from(substring(fetched.data FROM 6 FOR size), 'UTF8') AS jsonb) AS words,
 		encode(substring(fetched.data FROM 6 + size FOR length(fetched.data) - size - 9), 'hex') AS digits OFFSET 0) AS opened,
 	LATERAL (SELECT words -> 1 AS sets, words -> 2 AS names, words ->> 3 AS unit OFFSET 0) AS lists,
 	ROWS FROM (jsonb_array_elements_text(words -> 0), unnest(string_to_array(replace(rtrim(digits, 'f'), 'd', '-'), 'c')))
 		WITH ORDINALITY AS entry (tenant, records, place),
-	LATERAL (SELECT string_to_array(%s, 'a') AS f OFFSET 0) AS record`
+	LATERAL (SELECT string_to_array(%s, 'a') AS f OFFSET 0) AS record WHERE s.lines = ''`
 		factor = "CAST(CASE f[1] WHEN '0' THEN unit ELSE f[1] END AS NUMERIC)"
 		sums   = "CAST(f[2] AS NUMERIC) * " + factor + ", CAST(f[3] AS NUMERIC) * " + factor + ", CAST(f[4] AS NUMERIC) * " + factor
 		named  = `(SELECT '{' || coalesce(string_agg(CAST(names -> (CAST(f[i] AS INTEGER) / 2) AS TEXT) || ':' || %s, ','), '') || '}'
@@ -127,11 +130,10 @@ func (d *Dialect) pagedViews() string {
 	meters := func(first int) string { return fmt.Sprintf(named, "f[i + 1]", first, 1) }
 	sizes := func(first int) string { return fmt.Sprintf(named, "CAST(f[i + 1] AS NUMERIC) * "+factor, first, 0) }
 	rows := func(table string) string {
-		return table + fmt.Sprintf(records, "records") + " WHERE p.sheet = " + PagedSheet(table) + " AND page = 0"
+		return fmt.Sprintf(records, table, PagedSheet(table), "page = 0", "records")
 	}
 	lines := func(table string) string {
-		const eachLine = "unnest(string_to_array(records, 'b'))"
-		return table + fmt.Sprintf(records, eachLine) + " WHERE p.sheet = " + PagedSheet(table) + " AND page > 0"
+		return fmt.Sprintf(records, table, PagedSheet(table), "page > 0", "unnest(string_to_array(records, 'b'))")
 	}
 	row := sums + ", " + meters(rowAmounts) + ", commit_number, " + sizes(rowAmounts)
 	line := "sets ->> CAST(f[5] AS INTEGER), " + sums + ", " + meters(lineAmounts) + ", " + sizes(lineAmounts) + ", commit_number"
