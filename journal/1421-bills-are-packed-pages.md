@@ -43,4 +43,6 @@ Of a commit of 1.15 s, dealing and hashing the rows took 0.09, staging 1.0, and 
 | A day of every tenant through the view | 119 ms | 286 ms |
 | Every tenant's month, summed on eight sessions | | 5 to 6 million rows a second |
 
-One tenant's month is one page for each window, however many tenants there are. Every tenant's month reads only the pages of rows, a third of all. For a million tenants, that rate gives 120 to 150 s on these four cores. No database of that size was made. The views are the price of one stored form.
+One tenant's month is one page for each window, however many tenants there are. Every tenant's month reads only the pages of rows, a third of all. For a million tenants, that rate gives 120 to 150 s on these four cores. No database of that size was made.
+
+The views are the price of one stored form. With 773,000 rows, a whole window took 3 to 7 s through `bills` (JSON: 1.5 s), and 16 to 25 s through `bill_lines` (43 s). The first views joined the sheets to the pages plainly. The planner then expected almost no rows, and read every sheet for one tenant.
