@@ -16,7 +16,10 @@ from collections.abc import Callable, Iterable, Iterator
 
 from blackbox.records import Span
 
-COMMIT = b"Q\0\0\0\x0bcommit\0"
+# A COMMIT is the end of a pipeline, from its Parse to the Sync. Release 0.5.0 sends it as a simple query.
+COMMIT = re.compile(rb"(P\0\0\0\x0e\0commit\0.*S\0\0\0\x04|Q\0\0\0\x0bcommit\0)\Z", re.DOTALL)
+LONGEST_COMMIT = 64  # bytes
+BEGIN = re.compile(rb"begin\0|BEGIN ISOLATION")
 DIGEST = re.compile(rb"\0\0\0\x10[0-9a-f]{16}")  # as a statement's parameter: the transaction closes a window
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 BACKLOG = 256
@@ -132,7 +135,8 @@ class Link:
         self.net, self.name, self.client, self.server = net, name, client, server
         self.socket_name = far_end(client)
         self.callers: dict[str, bool] = {}
-        self.closing = False
+        self.closing = False  # whether the open transaction closes a window
+        self.held = b""  # a COMMIT that is held back
         self.requests, self.replies = Flow(self, client, server), Flow(self, server, client)
 
     def dialled_by(self, name: str) -> bool:
@@ -146,18 +150,24 @@ class Link:
             self.callers[name] = found
         return self.callers[name]
 
-    def trapped(self, data: bytes) -> bool:
-        self.closing = self.closing and b"begin\0" not in data or bool(DIGEST.search(data))
-        if data == COMMIT and self.closing and self.net.trap == []:
-            self.biller = "tally" if self.dialled_by("tally") else "rival"
-            self.requests.stopped = True
-            self.net.trap.append(self)
-            return True
-        return False
+    def closing_commit(self, data: bytes) -> int:
+        """The length of the COMMIT with which a request ends, if that is to be trapped."""
+        self.closing = self.closing and not BEGIN.search(data) or bool(DIGEST.search(data))
+        found = COMMIT.search(data[-LONGEST_COMMIT:])
+        return len(found[0]) if found and self.closing and self.net.trap == [] else 0
+
+    def trap(self, commit: bytes) -> bool:
+        """Holds back a COMMIT, unless another link's has been meanwhile."""
+        if self.net.trap != []:
+            return False
+        self.biller = "tally" if self.dialled_by("tally") else "rival"
+        self.held, self.requests.stopped = commit, True
+        self.net.trap.append(self)
+        return True
 
     def commit(self) -> None:
         with contextlib.suppress(OSError):
-            self.server.send(COMMIT)
+            self.server.send(self.held)
 
     def drop(self, *sockets: socket.socket) -> None:
         for s in sockets:
@@ -178,6 +188,7 @@ class Flow:
         self.link, self.net, self.source, self.sink = link, link.net, source, sink
         self.inward = source is link.client
         self.data = bytearray()
+        self.tail = 0  # how many of the last bytes of data are a COMMIT to be trapped
         self.ended: float | None = None
         self.stopped = False
         self.cuts: Cuts = {}
@@ -196,8 +207,9 @@ class Flow:
         if not data:
             self.ended = time.time()
             self.net.forget(self.source)
-        if not (self.inward and self.link.name == "db" and self.link.trapped(data)):
-            self.data += data
+        self.data += data
+        if self.inward and self.link.name == "db":
+            self.tail = self.link.closing_commit(data)
         self.net.waiting.add(self)
 
     def write(self) -> None:
@@ -216,11 +228,17 @@ class Flow:
                 self.data[: int(rate * min(now - self.written, 0.02)) + 1] if rate else self.data,
                 now,
             )
-            del self.data[: self.sink.send(allowed) if self.data else 0]
+            sendable = len(self.data) - self.tail
+            del self.data[: self.sink.send(allowed[:sendable]) if sendable else 0]
         except BlockingIOError:
             return
         except OSError:
             self.data.clear()
+            self.tail = 0
+        if self.tail and len(self.data) == self.tail:  # the server has all that comes before it
+            if self.link.trap(bytes(self.data)):
+                self.data.clear()
+            self.tail = 0
         if not self.data:
             self.net.waiting.discard(self)
             if self.ended:
