@@ -9,6 +9,7 @@ DETOUR = 3  # "about two seconds", after which a host ships through a follower
 TAKEOVER = 4  # the slowest close that a standby allows
 COMMIT = 1.5  # allowed for a host's rest and one commit
 ELECTION, GRACE = 3, 3  # allowed for a new leader, and its grace
+PATIENCE = 90  # in which a replica must be ready again, or a command succeed
 
 
 MAX_SKEW = 5  # how far ahead of its clock an agent accepts a time

@@ -14,6 +14,6 @@
 
 **Three cores are too few, and the check could not tell.** On three, `leaving` kept its proxy's thread waiting for a core for 72% of the time, which adds tens of milliseconds to each hop. The check noticed only single pauses of over 0.5 s, and `consumers-billers` had none.
 
-**Choice.** A scenario gets six cores, which is an estimate: on four, `leaving` was still short for 20 s. The check reads its proxy's wait for a core from the kernel, and notes each 5 s in which that was over half. A run with such a note or a pause has no verdict if it broke only time limits, or did not finish. That still exits 1, and excuses nothing. Any other violation fails, since slow links must never cause one.
+**Choice.** A scenario gets six cores, which is an estimate: on four, `leaving` was still short for 20 s. The check reads its proxy's wait for a core from the kernel, and notes each 5 s in which that was over half. A run with such a note or a pause has no verdict if it broke only time limits, or gave up a wait for most of which it was short. That still exits 1, and excuses nothing. Any other violation fails, since slow links must never cause one.
 
 Taking the waits off each limit, as is done for pauses, would have let a starved run pass.

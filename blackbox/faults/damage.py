@@ -5,8 +5,8 @@ from __future__ import annotations
 import time
 
 from blackbox.faults.lane import Lane
-from blackbox.lab.fleet import PATIENCE
 from blackbox.lab.processes import op
+from blackbox.limits import PATIENCE
 
 
 class Damage(Lane):

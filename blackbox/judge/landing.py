@@ -6,7 +6,7 @@ import bisect
 
 from blackbox.judge.cell import Cell, Story
 from blackbox.limits import COMMIT, ELECTION, FENCE_AFTER, GRACE
-from blackbox.records import Record, clock, micros
+from blackbox.records import Record, Span, clock, micros
 
 
 def faults_of(cell: Cell, *lanes: str) -> list[Record]:
@@ -14,9 +14,13 @@ def faults_of(cell: Cell, *lanes: str) -> list[Record]:
     return [r for r in cell.faults if r["label"].startswith(lanes) and f"c{cell.number}" in r["target"]]
 
 
+def overlap(spans: list[Span], t0: float, t1: float) -> float:
+    return sum(max(0, min(b, t1) - max(a, t0)) for a, b in spans)
+
+
 def starved(cell: Cell, t0: float, t1: float) -> float:
     """For how much of that time the checker's own proxy passed nothing."""
-    return sum(max(0, min(b, t1) - max(a, t0)) for a, b in cell.starved)
+    return overlap(cell.starved, t0, t1)
 
 
 def may_land(cell: Cell, story: Story, reply: Record) -> bool:

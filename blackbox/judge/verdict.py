@@ -13,7 +13,7 @@ from blackbox.judge.check import Check
 from blackbox.judge.closing import judge_closing
 from blackbox.judge.consumers import judge_consumers
 from blackbox.judge.forgetting import judge_forgetting
-from blackbox.judge.landing import drops, landing
+from blackbox.judge.landing import drops, landing, overlap
 from blackbox.judge.lines import bill_lines
 from blackbox.judge.log import judge_leaving, judge_order, judge_paging, judge_stalls, judge_watermarks, judge_windows
 from blackbox.judge.paths import judge_counters, judge_daemons, judge_joined, judge_trackers
@@ -26,6 +26,7 @@ from blackbox.judge.tenants import judge_tenants
 from blackbox.judge.totals import judge_totals
 from blackbox.judge.upkeep import judge_membership, judge_processes, judge_retention
 from blackbox.judge.usage import judge_usage
+from blackbox.limits import PATIENCE
 from blackbox.records import Files, Run, lines
 
 # The verdict has one line for each of these. Every count and complaint begins with its line's name.
@@ -156,11 +157,15 @@ def failed(check: Check) -> set[str]:
 
 
 def outcome(check: Check) -> str:
-    """A run whose proxy was short of a core has no verdict if it broke only time limits, or if it did not finish."""
+    """A run whose proxy was short of a core has no verdict if it broke only time limits.
+
+    Nor has one that gave up waiting for something, if the proxy was short for most of each such wait."""
     broken = [k for k, found in check.bad.items() if found and line_of(k) in failed(check)]
     if not broken:
         return PASSED
-    unfinished = "progress: something did not happen in time" in broken and "progress: a process panicked" not in broken
+    stuck = [r["t"] for r in check.gathered("ops") if r["k"] == "stuck"]
+    starved_most = all(overlap(check.starved, t - PATIENCE, t) > PATIENCE / 2 for t in stuck)
+    unfinished = stuck and starved_most and "progress: a process panicked" not in broken
     if check.starved and (unfinished or all(k.startswith(TIME_LIMITS) for k in broken)):
         return NO_VERDICT
     return FAILED

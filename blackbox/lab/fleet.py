@@ -25,13 +25,12 @@ from blackbox.lab.processes import op, pids
 from blackbox.lab.proxy import Network
 from blackbox.lab.services import chosen
 from blackbox.lab.setup import certs, setup
-from blackbox.limits import SWAP_AFTER
+from blackbox.limits import PATIENCE, SWAP_AFTER
 from blackbox.machine import Node, note
 from blackbox.records import Record, rfc3339
 
 HOSTS = {"h1": 200, "h2": 40, "h3": 20, "h4": 5}  # events a second; every cell has the same names
 BEHIND = 50  # a server listens this many ports above its proxy
-PATIENCE = 90  # seconds in which a replica must be ready again, or a command succeed
 
 
 class Fleet:

@@ -8,7 +8,7 @@ from typing import Any
 
 from blackbox.connection import NO_REPLY, NOT_SENT, Client
 from blackbox.faults.lane import Lane
-from blackbox.lab.fleet import PATIENCE
+from blackbox.limits import PATIENCE
 from blackbox.machine import note
 from blackbox.records import PROBE_TENANT, Record
 
