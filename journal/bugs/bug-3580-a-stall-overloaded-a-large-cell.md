@@ -6,4 +6,4 @@
 
 **Fix.** The leader judges only the producers that would lower the cutoff. That is still all of them when all have backlog, so it also leaves 15 µs for each producer between two choices. After a costly turn, the loop gives hosts' messages as long, up to 10 ms.
 
-**Test.** `TestAStallAddsLittleToTheLeadersWork`. Four kinds of stall cost 0.8 to 2.7 times a steady second, and 6 to 17 times with the bug.
+**Test.** `TestAStallAddsLittleToTheLeadersWork`. Four kinds of stall cost 0.7 to 3.2 times a steady second, and 6 to 17 times with the bug.

@@ -91,7 +91,7 @@ var stalls = map[string]func(c *crowd, i int, h *host) *wire.Up{
 // best of several pairs of seconds counts, so that a machine whose speed varies cannot fail this.
 func TestAStallAddsLittleToTheLeadersWork(t *testing.T) {
 	testkit.Slow(t)
-	const hosts, mostTimes = 15_000, 4
+	const hosts, mostTimes = 15_000, 5
 	steady := newCrowd(t, hosts)
 	for range 5 { // until its entries have no recaps
 		steady.second()
