@@ -270,12 +270,14 @@ groups:
       # Under --close-at cutoff, bills are made while hosts are away, and their proof waits.
       - alert: PlimsollBillsUnproven
         expr: plimsoll_biller_closed_through_timestamp_seconds - plimsoll_biller_complete_through_timestamp_seconds > 4 * 3600
+        for: 1m
         labels: {severity: warning}
         annotations:
           summary: The last {{ $value | humanizeDuration }} of the bills on {{ $labels.instance }} are not proven, and may be too high or too low.
           action: Bills are still being made. Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
       - alert: PlimsollProofDeadlineNear
         expr: plimsoll_biller_closed_through_timestamp_seconds - plimsoll_biller_complete_through_timestamp_seconds > 24 * 3600
+        for: 1m
         labels: {severity: page}
         annotations:
           summary: The last {{ $value | humanizeDuration }} of the bills on {{ $labels.instance }} are not proven, and the cells can delete none of that time.

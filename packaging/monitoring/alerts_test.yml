@@ -41,26 +41,26 @@ tests:
   - interval: 1m
     input_series: # the proof stands while an hour is billed each minute, and then catches up
       - {series: 'plimsoll_biller_closed_through_timestamp_seconds{instance="b"}', values: 3600+3600x30}
-      - {series: 'plimsoll_biller_complete_through_timestamp_seconds{instance="b"}', values: 3600x25 97200+3600x4}
+      - {series: 'plimsoll_biller_complete_through_timestamp_seconds{instance="b"}', values: 3600x26 100800+3600x3}
     alert_rule_test:
-      - {eval_time: 4m, alertname: PlimsollBillsUnproven}
-      - eval_time: 5m
+      - {eval_time: 5m, alertname: PlimsollBillsUnproven}
+      - eval_time: 6m
         alertname: PlimsollBillsUnproven
         exp_alerts:
           - exp_labels: {instance: b, severity: warning}
             exp_annotations:
-              summary: The last 5h 0m 0s of the bills on b are not proven, and may be too high or too low.
+              summary: The last 6h 0m 0s of the bills on b are not proven, and may be too high or too low.
               action: Bills are still being made. Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
-      - {eval_time: 24m, alertname: PlimsollProofDeadlineNear}
-      - eval_time: 25m
+      - {eval_time: 25m, alertname: PlimsollProofDeadlineNear}
+      - eval_time: 26m
         alertname: PlimsollProofDeadlineNear
         exp_alerts:
           - exp_labels: {instance: b, severity: page}
             exp_annotations:
-              summary: The last 1d 1h 0m 0s of the bills on b are not proven, and the cells can delete none of that time.
+              summary: The last 1d 2h 0m 0s of the bills on b are not proven, and the cells can delete none of that time.
               action: Run `plimsoll status`, and bring the passed hosts back or adopt their journals.
-      - {eval_time: 26m, alertname: PlimsollBillsUnproven}
-      - {eval_time: 26m, alertname: PlimsollProofDeadlineNear}
+      - {eval_time: 27m, alertname: PlimsollBillsUnproven}
+      - {eval_time: 27m, alertname: PlimsollProofDeadlineNear}
   - interval: 1m
     input_series: # a replica that vanishes
       - {series: 'plimsoll_store_ready{cell="c1",instance="a"}', values: 1x60}
