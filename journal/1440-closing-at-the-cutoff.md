@@ -34,7 +34,7 @@ The backlog lands at 24 million events a second in the first column, against 37 
 
 ## What is left
 
-Pacing bounds the slices, and not the window's own finish and commit, which take 2 to 5 µs for each adjustment. On real processes that shared three cores, 300 hosts with six hours of five events a second gave windows of 20 s up to 2.6 million adjustments, and closes of up to 16 s. Every promise was kept. With windows of an hour and twice the events there were 21,000, and the last slice and the commit took 1.1 s. A limit on a window's adjustments would need the cell to pace by less than its least allowance of a million events.
+Pacing bounds the slices, and not the window's own finish and commit, which take 2 to 5 µs for each adjustment. On real processes that shared three cores, 300 hosts with six hours of five events a second gave windows of 20 s up to 2.6 million adjustments, and closes of up to 16 s. Every promise was kept. With windows of an hour and twice the events there were 21,000, and the last slice and the commit took 1.1 s. A limit on each window's adjustments was not built: a large zone whose live traffic alone reached it would never catch up.
 
 A backlog is not copied into the transcript, so a close during one waits for the state to be saved. That is 0.6 s for 750,000 sandboxes, and has not been timed with ten million.
 

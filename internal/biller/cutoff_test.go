@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"database/sql"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -136,6 +137,41 @@ func TestP7BillsAtTheCutoffAreTheSameAcrossRestartsRivalsAndRecoveries(t *testin
 			t.Errorf("only %d windows passed a host", passing)
 		}
 	})
+}
+
+// A large state is seldom saved, so a kill leaves a transcript, from which the late events must come out at their due times again.
+func TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	transcribed := 0
+	for seed := range uint64(8) {
+		f, config, killed := newCutFleet(t, withLargeState(billingtest.Generate(seed)), seed), tempDB(t), tempDB(t)
+		end := f.h.End.Add(-2 * f.h.Window)
+		config.AtCutoff, killed.AtCutoff = true, true
+		pool := testkit.Must(sql.Open("sqlite", config.DB))
+		config.OnClosed = func(_, closed event.Time) {
+			if closed != end {
+				return
+			}
+			if _, err := pool.Exec("VACUUM INTO $1", killed.DB); err != nil {
+				t.Error(err)
+			}
+		}
+		f.bill(config, end)
+		testkit.Check(t, pool.Close())
+		saved := testkit.Must(openDB(t, killed.DB).Load(t.Context())).Saved()
+		if saved.Checkpoint.Transcript != nil {
+			transcribed++
+		}
+		if seed%2 == 1 && saved.ClosedThrough < f.h.End {
+			f.recover(0, 0, saved.ClosedThrough, killed.DB)
+		}
+		f.bill(killed, f.h.End)
+		f.check(killed.DB)
+	}
+	if transcribed == 0 {
+		t.Error("no kill left a transcript")
+	}
 }
 
 func (f *cutFleet) recover(slot, pages int, closed event.Time, dsn string) {

@@ -53,6 +53,8 @@ var bugs = []bug{
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
 	{"due: a recovered cell's late events are lost", "biller/billdb/cutoff.go", "if named.To < closedThrough {", "if true {"},
+	{"due: a transcript forgets the cutoff", "biller/transcript/transcript.go", "if b.Cutoff == event.Unset {", "if true {"},
+	{"due: a restored database forgets the setting", "biller/cutoff.go", "if len(lost) == 0 {", "if true {"},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
 
 	// The pages of the billing database. Each is caught by the seeded test of their streams, unless byHand names another test.
@@ -360,14 +362,16 @@ var (
 )
 
 var byHand = map[string]test{
-	"cutoff: a joined run has late batches":   {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
-	"cutoff: a catalog's stride passes a cut": {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+	"due: a transcript forgets the cutoff":         {"biller", "TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript"},
+	"due: a restored database forgets the setting": {"biller", "TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember"},
+	"cutoff: a joined run has late batches":        {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 
 	"pages: a successor inherits more than was read":          {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
 	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 	"pages: a row is divided between pieces":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 
-	"due: a recovered cell's late events are lost": {"testing/e2e/opstest", "TestP7ARecoveryUnderTheCutoffBillsEachLateEventOnce"},
+	"due: a recovered cell's late events are lost": {"biller", "TestP7BillsAtTheCutoffAreTheSameAcrossRestartsRivalsAndRecoveries"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
 	"failover: a dead leader's last heartbeat counts": {"store/consensus", "TestALostLeadersLastMessagesAndWritesDelayNoElection"},
