@@ -55,7 +55,7 @@ func checkDueTimesAndCuts(t *testing.T, log *feedtest.Log, client *reader.Client
 			if c.End <= cutoff || c.End > page.Cutoff {
 				return fmt.Errorf("a page that takes the cutoff from %v to %v has %+v", cutoff, page.Cutoff, c)
 			}
-			if c.Tally.Add(c.Late); c.Events > 0 {
+			if c.Add(c.Late); c.Events > 0 {
 				cut[c.Start] = event.Tally{Events: c.Events, Digest: c.Digest}
 			}
 		}

@@ -37,7 +37,7 @@ func (h *history) checkDue(e *wire.Entry, rows []row) {
 			one.Moved = 1
 		}
 		if own == start {
-			sums.Tally.Add(one)
+			sums.Add(one)
 		} else if r.time >= h.watermark {
 			sums.Late.Add(one)
 			h.checkNamedIn(c.made[own], r)
