@@ -18,6 +18,8 @@ The simulation, with faults only of replicas and the network, changed the waits.
 
 The check first called every host healthy. It now excuses one that was down, had filled its journal, was left unanswered by two replicas in turn, or whose link was thin or lost a fifth of its packets. Such a host cannot be told from one that is cut off, which must be passed by then. A host spends 2 s on each replica that does not answer. It could spare itself that by trying two at once. For the same reason, a leader that loses packets may pass a host whose message is lost four times running. That is not measured.
 
+On real processes, `never-whole` was cut down to one cell of 100 hosts and 2 s windows, on three shared cores. Up to 33 hosts were cut off, killed or paused at once, and the leader was killed. The slowest of 43 closes took 2.5 s, and no healthy host was passed. That is one run.
+
 **Cost.** The first version judged every late producer for every entry, which is all of them in an overload. It now judges only those that would lower the result, at most every 20 ms, or 15 µs for each producer. With 15,000 hosts, `BenchmarkChoosingTheCutoff` takes 0.1 ms when all are late, and 0.3 ms with a third away, on a shared machine. A cell whose watermark is within 2.5 s judges none.
 
 ## Pacing a return
