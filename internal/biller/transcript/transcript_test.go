@@ -1,11 +1,16 @@
 package transcript
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -63,4 +68,15 @@ func FuzzReadBatches(f *testing.F) {
 			t.Errorf("%+v came back as %+v: %v", batches, again, err)
 		}
 	})
+}
+
+func TestAFoldedBatchIsCopiedWithoutItsIDs(t *testing.T) {
+	e := event.Event{ID: "a long id, which no bill needs", Type: event.Claim, Tenant: "t", Sandbox: "s", Time: 1}
+	batches := []billing.Batch{{FirstSeq: 1, Encoded: reader.Encoded{Block: block.Append(nil, eventtest.Columns([]event.Event{e})), Events: 1}}}
+	testkit.Must(billing.New(billing.Options{Cells: 1, Window: time.Hour, MaxBytes: 1 << 20}, 1).Folder().Fold(batches, 1))
+	copied := testkit.Must(ReadBatches(AppendBatch(nil, &batches[0]), 1))
+	e.ID = ""
+	if want := block.Append(nil, eventtest.Columns([]event.Event{e})); !bytes.Equal(copied[0].Encoded.Block, want) {
+		t.Errorf("got %q, want %q", copied[0].Encoded.Block, want)
+	}
 }

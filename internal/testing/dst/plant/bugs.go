@@ -35,6 +35,9 @@ var bugs = []bug{
 	{"lines: a packed track is renewed beside its copy", "biller/billing/fold/renew.go", "runs|isUnusual|isOnDesk", "runs|isUnusual"},
 	{"lines: a renewal passes another arrival", "biller/billing/renew.go", "w.arrived[r.sandbox] != 1 || ", ""},
 	{"lines: the directory passes over a lapse", "biller/billing/state/directory.go", "tickOf(p.Settled())", "tickOf(p.Settled()) + 1"},
+	{"lines: the directory takes twins for one", "biller/billing/gather.go", "w.marked[first], w.marked[second] = several, true, true", "w.marked[first] = several, true"},
+	{"lines: a spilled dictionary keeps its numbers", "biller/billing/lines/ledger.go", "i < len(amounts) && from != now", "false"},
+	{"lines: an adjustment has no time of its own", "biller/billing/finish.go", "s.row(a).Usage = usageOf(time)", ""},
 	{"lines: meters of two windows share a kind", "biller/billing/fold/meters.go", " || form.window != window", ""},
 	{"lines: a restart forgets the cut that it begins at", "biller/billing/fold/fold.go", "cuts: []event.Time{from}, ", ""},
 	{"lines: a cut divides folded events", "biller/core/intake.go", "in.CutIfDue(in.now,", "in.CutIfDue(in.Low(),"},
@@ -366,6 +369,10 @@ var byHand = map[string]test{
 	"due: a restored database forgets the setting": {"biller", "TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember"},
 	"cutoff: a joined run has late batches":        {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},
+
+	"cutoff: a joined run has late batches":   {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+	"cutoff: a catalog's stride passes a cut": {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 
 	"pages: a successor inherits more than was read":          {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
 	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
