@@ -95,10 +95,10 @@ type Bill struct {
 	listBytes int64 // of the lines of its rows and adjustments
 }
 
-// Weight is the number of the bill's rows, plus as many again as would take the memory of their lines.
+// Weight is the number of the bill's rows, plus about that of their lines. Long lines count for more.
 func (b *Bill) Weight() int {
-	const rowBytes = 100
-	return len(b.Lines) + int(b.listBytes/rowBytes)
+	const lineBytes = 35
+	return len(b.Lines) + int(b.listBytes/lineBytes)
 }
 
 // Adjustment is a correction to an earlier window.

@@ -3,6 +3,8 @@ package lines
 import (
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Rows is the rows of one stripe's accounts, which a Closing completes.
@@ -45,7 +47,9 @@ func (c Closing) Finish(number int, rows Rows) error {
 	if err != nil {
 		return err
 	}
-	f := finisher{rows: rows, run: &run{shelf: c.shelf, parts: map[place][]place{}}, names: map[string]string{}}
+	const wordsRoom = 32 << 10
+	f := finisher{rows: rows, names: map[string]string{}}
+	f.run = &run{shelf: c.shelf, parts: map[place][]place{}, numbers: map[string]uint64{}, wordsRoom: wordsRoom}
 	if err := merged.each(f.take); err != nil {
 		return err
 	}
@@ -72,9 +76,10 @@ type finisher struct {
 
 	account Account
 	list    List
-	plain   Line // the account's entry with no dimensions
-	sum     Line // of its other entries
-	joined  int  // how many names sum had after it was last joined
+	hashed  []byte // the last line
+	plain   Line   // the account's entry with no dimensions
+	sum     Line   // of its other entries
+	joined  int    // how many names sum had after it was last joined
 }
 
 func (f *finisher) take(e *entry) error {
@@ -113,9 +118,9 @@ func (f *finisher) write(l *Line) error {
 		f.run.parts[f.list.first] = append(f.run.parts[f.list.first], f.run.nextPlace())
 	}
 	f.list.count++
-	err := f.run.add(f.account, l)
-	f.list.hash += f.run.lineHash
-	return err
+	f.hashed = l.append(f.hashed[:0])
+	f.list.hash += xxh3.Hash(f.hashed)
+	return f.run.add(f.account, l)
 }
 
 func (f *finisher) endAccount() (err error) {

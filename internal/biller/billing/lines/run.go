@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
@@ -118,14 +120,23 @@ func (s *shelf) get(c *chunk) ([]byte, error) {
 	return data, nil
 }
 
-// run is entries, each as its tenant, its window and its line. It is written once, and then only read.
+// run is entries. It is written once, and then only read. A window's lines take hundreds of megabytes, so its form is
+// shorter than that of Line.append. Numbers are varints.
+//
+//	entry  tenant | window − the first entry's | dimensions word | 3 × sum | named, for the sizes | named, for the meters
+//	named  count | count × (name word | sum)
+//	word   one more than its place in words, or else 0 | length | bytes
+//	sum    twice a small sum that is not negative, or else 1 | what wide.Sum.Append gives
 type run struct {
 	shelf   *shelf
 	chunks  []chunk
 	last    []byte      // the chunk that is being written
 	tenants tenantRange // of last
-	// lineHash is the hash of the line that was added last.
-	lineHash uint64
+	window  event.Time  // of the first entry
+
+	words     []string
+	numbers   map[string]uint64 // of the words, until it is finished
+	wordsRoom int               // how many more bytes of words it may keep
 	// parts has, by the place of each List with more than one part, where its later parts begin.
 	parts map[place][]place
 }
@@ -139,15 +150,70 @@ func (r *run) add(a Account, l *Line) error {
 	if r.tenants.last = a.Tenant; len(r.last) == 0 {
 		r.tenants.first = a.Tenant
 	}
-	r.last = binary.AppendUvarint(r.last, uint64(a.Tenant))
-	r.last = binary.AppendVarint(r.last, int64(a.Window))
-	start := len(r.last)
-	r.last = l.append(r.last)
-	r.lineHash = xxh3.Hash(r.last[start:])
+	if len(r.last)+len(r.chunks) == 0 {
+		r.window = a.Window
+	}
+	dst := binary.AppendVarint(binary.AppendUvarint(r.last, uint64(a.Tenant)), int64(a.Window-r.window))
+	dst = r.appendWord(dst, string(l.Dimensions))
+	for i := range l.Time {
+		dst = appendSum(dst, &l.Time[i])
+	}
+	r.last = r.appendNamed(r.appendNamed(dst, l.Sizes), l.Meters)
 	if len(r.last) < chunkBytes {
 		return nil
 	}
 	return r.endChunk()
+}
+
+func (r *run) appendWord(dst []byte, word string) []byte {
+	const overhead = 64
+	number := r.numbers[word]
+	if number == 0 && len(word)+overhead > r.wordsRoom {
+		return varint.AppendSized(append(dst, 0), word)
+	}
+	if number == 0 {
+		word = strings.Clone(word)
+		r.words, r.wordsRoom = append(r.words, word), r.wordsRoom-len(word)-overhead
+		number = uint64(len(r.words))
+		r.numbers[word] = number
+	}
+	return binary.AppendUvarint(dst, number)
+}
+
+func (r *run) readWord(in *varint.Reader) string {
+	if number := in.Uint(); number != 0 {
+		return r.words[number-1]
+	}
+	return ident.Borrow(in.Sized())
+}
+
+func appendSum(dst []byte, sum *wide.Sum) []byte {
+	if sum[0]>>63|sum[1]|sum[2] == 0 {
+		return binary.AppendUvarint(dst, 2*sum[0])
+	}
+	return sum.Append(append(dst, 1))
+}
+
+func readSum(in *varint.Reader) wide.Sum {
+	if twice := in.Uint(); twice != 1 {
+		return wide.Sum{twice / 2}
+	}
+	return wide.Read(in)
+}
+
+func (r *run) appendNamed(dst []byte, sums []Named) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(sums)))
+	for i := range sums {
+		dst = appendSum(r.appendWord(dst, sums[i].Name), &sums[i].Sum)
+	}
+	return dst
+}
+
+func (r *run) readNamed(dst []Named, in *varint.Reader) []Named {
+	for range in.Uint() {
+		dst = append(dst, Named{r.readWord(in), readSum(in)})
+	}
+	return dst
 }
 
 func (r *run) endChunk() error {
@@ -163,7 +229,7 @@ func (r *run) endChunk() error {
 // finish makes the run ready to be read.
 func (r *run) finish() error {
 	err := r.endChunk()
-	r.last = nil
+	r.last, r.numbers = nil, nil
 	return err
 }
 
@@ -196,8 +262,13 @@ func (c *cursor) next(e *entry) (ok bool, err error) {
 	}
 	r := varint.NewReader(c.data[c.offset:])
 	e.Tenant = uint32(r.Uint())
-	e.Window = event.Time(r.Int())
-	e.read(&r)
+	e.Window = c.run.window + event.Time(r.Int())
+	e.Dimensions = sets.Dimensions(c.run.readWord(&r))
+	for i := range e.Time {
+		e.Time[i] = readSum(&r)
+	}
+	e.Sizes = c.run.readNamed(e.Sizes[:0], &r)
+	e.Meters = c.run.readNamed(e.Meters[:0], &r)
 	c.offset = int32(len(c.data) - r.Len())
 	return true, nil
 }

@@ -3,6 +3,7 @@ package lines
 import (
 	"runtime"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
@@ -193,19 +194,34 @@ func (t *table) drain() source {
 
 // inOrder returns the indices of the cells, by tenant and then by the ranks of their kinds.
 func (t *table) inOrder(ranks []rank) []int32 {
-	order, byKind, byTenant := make([]int32, len(t.cells)), make([]uint32, len(t.cells)), make([]uint32, len(t.cells))
+	order, spare := make([]int32, len(t.cells)), spares.Get().(*sortRoom)
+	defer spares.Put(spare)
+	spare.numbers, spare.order = slices.Grow(spare.numbers[:0], len(order))[:len(order)], slices.Grow(spare.order[:0], len(order))[:len(order)]
 	for i := range t.cells {
-		order[i], byKind[i], byTenant[i] = int32(i), ranks[t.cells[i].kind].own, t.cells[i].tenant/Stripes
+		order[i], spare.numbers[i] = int32(i), ranks[t.cells[i].kind].own
 	}
-	return sortedBy(sortedBy(order, byKind), byTenant)
+	sortBy(spare.order, order, spare.numbers)
+	for i := range t.cells {
+		spare.numbers[i] = t.cells[i].tenant / Stripes
+	}
+	sortBy(order, spare.order, spare.numbers)
+	return order
 }
 
-// sortedBy is a stable counting sort of indices, by the small number that each has.
-func sortedBy(order []int32, numbers []uint32) []int32 {
-	if len(order) < 2 {
-		return order
+type sortRoom struct {
+	order   []int32
+	numbers []uint32
+}
+
+var spares = sync.Pool{New: func() any { return new(sortRoom) }}
+
+// sortBy is a stable counting sort of indices, by the small number that each has.
+func sortBy(sorted, order []int32, numbers []uint32) {
+	if len(order) == 1 {
+		sorted[0] = order[0]
+		return
 	}
-	starts, sorted := make([]int32, slices.Max(numbers)+2), make([]int32, len(order))
+	starts := make([]int32, slices.Max(numbers)+2)
 	for _, number := range numbers {
 		starts[number+1]++
 	}
@@ -216,5 +232,4 @@ func sortedBy(order []int32, numbers []uint32) []int32 {
 		sorted[starts[numbers[index]]] = index
 		starts[numbers[index]]++
 	}
-	return sorted
 }
