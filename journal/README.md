@@ -264,6 +264,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1361](1361-invoices-are-compared.md): Final invoices are compared with what was sent.
 - [1580](1580-billed-and-proven-in-every-interface.md): Markers, alerts and pages tell billed from proven.
 - [1362](1362-delivery-after-a-setback.md): Delivery after the billing database has gone back.
+- [1400](1400-lanes-in-front-of-slices.md): Lanes fold plain renews in place, and a slice visits only the sandboxes with news.
 - [1420](1420-pages-go-beside-the-commits.md): The state and the transcript go beside the commits.
 - [1421](1421-bills-are-packed-pages.md): PostgreSQL's bills are packed pages, which the views read.
 - [1422](1422-a-successor-inherits-the-transcript.md): A successor inherits the leader's transcript.
