@@ -370,9 +370,6 @@ var byHand = map[string]test{
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},
 
-	"cutoff: a joined run has late batches":   {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
-	"cutoff: a catalog's stride passes a cut": {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
-
 	"pages: a successor inherits more than was read":          {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
 	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 	"pages: a row is divided between pieces":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
