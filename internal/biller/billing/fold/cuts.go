@@ -86,7 +86,8 @@ func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time, behind boo
 // lacksRoomToSeal reports whether the latest grain's renewals would fill the memory once they are filed, and shorter slices would help.
 func (f *Folder) lacksRoomToSeal(sandboxes int) bool {
 	const bytesPerRenewal = 80
-	return f.uncut >= sandboxes && !f.config.Budget.Crowded.Load() && int64(sandboxes)*bytesPerRenewal > f.room()-f.bytes()+f.stuck
+	free := f.room() - f.bytes() + f.stuck + f.config.Budget.MaxBytes/6 // no closed window's lines wait at such a time
+	return f.uncut >= sandboxes && !f.config.Budget.Crowded.Load() && int64(sandboxes)*bytesPerRenewal > free
 }
 
 // forgetCuts drops the cuts within the sealed slices. The Folder's own start stays, as it tells old events from late ones.
