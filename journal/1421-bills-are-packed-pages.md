@@ -32,7 +32,7 @@ SQLite keeps its JSON. Its views would have to turn a page into text again for e
 | Pages, in four runs | 1.09 to 1.39 | 2.0 to 2.4 |
 | SQLite, before; after | 1.81; 1.45 | 4.0; 3.9 |
 
-Of a commit of 1.15 s, dealing and hashing the rows took 0.09, staging 1.0, and the transaction 0.05. **The goal was not shown here.** With the server on cores of its own, eight cores would need about 0.3 s for the biller's part, and a link of 1 Gbit/s would need 0.86 s.
+Of a commit of 1.15 s, dealing and hashing the rows took 0.09, staging 1.0, and the transaction 0.05. **The goal is missed.** In `big-bill`, where the biller went on folding and shared its eight cores with PostgreSQL, a commit took 1.3 to 1.7 s. With the server on cores of its own, eight cores would need about 0.3 s for the biller's part, and a link of 1 Gbit/s would need 0.86 s.
 
 `BenchmarkMonth`, on the same cores, with 745 windows of 5,120 tenants in the server's cache, and rows with no meters:
 

@@ -16,6 +16,7 @@ The successor's first checkpoint then has two stretches, which meet in the middl
 - A replay joined grains across the point where the stretches meet. The seeded test found that beyond its first nine seeds.
 - At the worst moment, between a window's end and its commit, the streams had already gone on to the next window. They now tell of a window until it is committed.
 - A new standby poured its transcript into a queue that nobody served, and so found that queue too long at the takeover. Only the benchmark showed these last two.
+- On 18 machines with ten million sandboxes, the takeover still closed after 17 s, and the next window after 25. The standby had flagged late events ([bug 3520](bugs/bug-3520-a-standby-went-by-its-own-last-save.md)), probably in windows that the leader had closed, and it wrote no transcript during the save that followed. It now forgets the closed windows, and pours during a save. That run was not repeated. A late event that reaches back from the open window still makes any close wait for the state.
 
 **Figures.** `BenchmarkFleet`, one run each, on four cores of a busy machine, which held both billers and PostgreSQL.
 

@@ -45,6 +45,7 @@ func (c *closing) commitWindow(window *core.Window) error {
 		c.Log.Info("a window waits for the state to be saved", "window", window.Start, "for_late_events", c.closer.Book().NeedsSaving())
 	}
 	c.unkept.add(window)
+	c.tendTranscript() // so that the next window's is written during the save
 	if err := c.writer.commit(window, nil); err != nil || c.maySaveLater() {
 		return err
 	}

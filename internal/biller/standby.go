@@ -157,7 +157,7 @@ func (c *closing) follow() error {
 	}
 	if saved.Checkpoint != nil {
 		c.last = saved.Checkpoint
-		c.closer.Book().NoteSaved(c.last.AsOf)
+		c.closer.Book().NoteSaved(c.last.AsOf, c.last.Through())
 		c.advertiseBase(session.Base())
 	}
 	if !c.closed.Includes(session.Closed()) {

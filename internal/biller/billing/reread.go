@@ -108,9 +108,10 @@ func (b *Book) NeedsSaving() bool {
 }
 
 // NoteSaved has NeedsSaving go by a save of this Book or of another biller's, since the copies will follow that.
-func (b *Book) NoteSaved(asOf event.Time) {
+// That biller has kept the events before a time already, and has judged its own slices for that.
+func (b *Book) NoteSaved(asOf, keptThrough event.Time) {
 	b.savedAt = asOf
-	b.reachedBack = slices.DeleteFunc(b.reachedBack, func(r reachBack) bool { return r.end <= asOf })
+	b.reachedBack = slices.DeleteFunc(b.reachedBack, func(r reachBack) bool { return r.end <= keptThrough })
 }
 
 // doubtVague lists a sandbox whose arrival is placed among renews that were not to be had. No search is made for those again.

@@ -83,7 +83,7 @@ func (b *Book) Save() (saved State, written int64, err error) {
 	totals := b.appendTotals(nil)
 	defer b.Guard.Hold()()
 	b.Ledger = ledger
-	b.NoteSaved(b.AsOf)
+	b.NoteSaved(b.AsOf, b.AsOf)
 	b.store.RaiseHorizon(b.AsOf, b.History)
 	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
 	b.File, written, err = b.store.Save(totals)
