@@ -17,3 +17,5 @@
 **Choice.** A scenario gets six cores, which is an estimate: on four, `leaving` was still short for 20 s. The check reads its proxy's wait for a core from the kernel, and notes each 5 s in which that was over half. A run with such a note or a pause has no verdict if it broke only time limits, or gave up a wait for most of which it was short. That still exits 1, and excuses nothing. Any other violation fails, since slow links must never cause one.
 
 Taking the waits off each limit, as is done for pauses, would have let a starved run pass.
+
+**What went wrong.** At first any shortage withheld the verdict on a wait that was given up. The next run had a real cause: the biller had begun to pipeline its COMMIT, which the proxy's trap did not know, so `brief` waited 90 s for one. The proxy now holds back a pipeline from its COMMIT on.
