@@ -1,6 +1,6 @@
 # Lanes in front of slices
 
-**Problem.** At ten million sandboxes and two million events a second, the biller used 2.6 µs for each event on the machine below, and 3.5 on an older one. The goals were 1.5 µs, 5 GiB, and a close within 1.2 s of the watermark. Three quarters of the events are plain renews. Each was decoded whole, hashed with SHA-256, unpacked twice, and joined to its sandbox through a pass over all the others.
+**Problem.** At ten million sandboxes and two million events a second, the biller used 2.7 µs for each event on the machine below, and 3.5 on an older one. The goals were 1.5 µs, 5 GiB, and a close within 1.2 s of the watermark. Three quarters of the events are plain renews. Each was decoded whole, hashed with SHA-256, unpacked twice, and joined to its sandbox through a pass over all the others.
 
 ## The choice
 
@@ -20,21 +20,21 @@ These are CPU-seconds in profiles of `BenchmarkFleet/short`, for 65 to 70 millio
 
 | After | Folding | Shards and renewals | All, with SQLite | For an event |
 | --- | --- | --- | --- | --- |
-| Nothing | 78 | 38 | 189 | 2.6 µs |
+| Nothing | 78 | 38 | 189 | 2.7 µs |
 | The skimmer, renews in place, and numbered meters | 47 | 44 | 153 | 2.4 |
 | The directory, and provisional rows from the lines | 48 | 32 | 126 | 1.9 |
 | Fewer slices, hashed rates, and an index of forms | 42 | 25 | 107 | 1.7 |
 | Numbered and shorter lines, and packed names | 47 | 22 | 100 | 1.55 |
 
-The second row also has [streamed pages](1420-pages-go-beside-the-commits.md). The last slice and its rows took 1.0 s at first, and take 0.7. The heap's peak fell from 9.1 GiB mapped to 5.7 in use, mostly because it may now grow by only a sixth between collections. A million sandboxes give both windows the same fingerprints as before.
+The second row also has [streamed pages](1420-pages-go-beside-the-commits.md). The last slice and its rows took 1.0 s at first, and take 0.7. The heap's peak fell from 9.1 GiB mapped to 5.7 in use, mostly because it may now grow by only a sixth between collections. A million sandboxes give both windows the same fingerprints as release 0.5.0 does.
 
 | Other cases, on the same cores | Result |
 | --- | --- |
 | `three-distant`, with PostgreSQL on those cores and a save in each window | Closes of 2.3 to 2.8 s, of which the commit took 1.0 to 1.5; 1.9 µs |
 | The same within 6 GiB, when that meant slices of 3 s | A peak of 5.3 GiB, and 2.0 µs |
 | `tracked-churn`: trackers, and lives of a minute | 2.2 µs; a close of 3.6 s |
-| 100,000 hosts, with five events in a block | 2.7 µs, of which a fifth copies blocks; it fell 10 s behind while it shared its cores |
-| `BenchmarkBacklog`, in windows of 10 s | 170 ns an event, awaited or passed; 215 and 305 before the last changes |
+| 100,000 hosts, with five events in a block | 3.1 µs, of which a fifth copies blocks; it fell 10 s behind while it shared its cores |
+| `BenchmarkBacklog`, in windows of 10 s | 170 ns an event, awaited or passed |
 | `BenchmarkWindow`'s backlogs, in windows of an hour | Folding is 5 to 25% slower, since each new name is hashed twice. With billing, the cost is within 10% of what it was. |
 
 On separate machines of 8 cores, `big-bill` then took 1.8 µs an event. Its last slices took 0.6 to 1.1 s, and its commits 1.3 to 1.7 s.
