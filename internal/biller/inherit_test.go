@@ -121,16 +121,21 @@ func TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader(t *testing.T) {
 				config.pourBytes = 1
 				end := (billingtest.Start + (h.End-billingtest.Start)*2/3).Window(h.Window)
 				config = killedBefore(t, config, h, end)
-				if db := openDB(t, config.DB); standsBy {
+				if standsBy {
+					db := testkit.Must(billdb.Open(t.Context(), config.DB))
+					defer db.Close()
 					for range 2 { // only a renewal has the bubble's time
 						testkit.Check(t, db.Roster().Renew(t.Context(), testkit.Must(db.Leader(t.Context())), nil))
 					}
 				}
+				stoodBy := false
+				config.OnStandby = func(is bool) { stoodBy = stoodBy || is }
 				config = killedAtClose(t, config, h, end)
+				config.OnStandby = nil
 				killed := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved()
 				endsWithin := func(s transcript.Stretch) bool { return s.Through != s.Through.Window(h.Window) }
 				if kept := killed.Checkpoint.Transcript; kept != nil && slices.ContainsFunc(kept.Stretches, endsWithin) {
-					joined[standsBy]++
+					joined[stoodBy]++
 				}
 				var recovered []source
 				for _, c := range cellsOf(h, 2) {

@@ -64,7 +64,7 @@ var bugs = []bug{
 	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
 	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
 	{"pages: a size is stored whole, and read with its factor", "biller/billdb/billtext/page_encode.go", "e.addSum(&sizes[i].Sum, factor)", "e.addSum(&sizes[i].Sum, 1)"},
-	{"pages: a row is divided between pieces", "biller/billdb/stage.go", "w.lines.Len()+count > LinesPerPart", "w.lines.Len() >= LinesPerPart"},
+	{"pages: two parts of a row share a page", "biller/billdb/stage.go", "part); count > LinesPerPart", "part); count > 2*LinesPerPart"},
 	{"pages: a successor inherits more than was read", "biller/fold.go", "s.recorder.Reach(low, s.lives)", "s.recorder.Reach(low+1e6, s.lives)"},
 
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
@@ -372,7 +372,7 @@ var byHand = map[string]test{
 
 	"pages: a successor inherits more than was read":          {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
 	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
-	"pages: a row is divided between pieces":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
+	"pages: two parts of a row share a page":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 
 	"due: a recovered cell's late events are lost": {"biller", "TestP7BillsAtTheCutoffAreTheSameAcrossRestartsRivalsAndRecoveries"},
 
