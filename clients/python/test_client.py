@@ -1,6 +1,7 @@
 """Run by internal/testing/e2e/kittest, with AGENT, CELL and STORE naming a `plimsoll up` whose windows are a second."""
 
 import os
+import threading
 import time
 import unittest
 from datetime import UTC, datetime, timedelta
@@ -8,6 +9,7 @@ from typing import cast
 
 from plimsoll import Agent, Cell, Change, Error, Name, Size, Tracker
 from plimsoll.events import micros
+from plimsoll.transport import call
 
 NAME = Name("Zoë", "sb")
 
@@ -22,8 +24,11 @@ class ClientTest(unittest.TestCase):
         Tracker(agent, running=[]).close()
 
     def test_a_window_is_read_whole_past_a_dead_replica(self) -> None:
-        tracker = Tracker(Agent(os.environ["AGENT"]), running=[])
-        at = datetime.now(UTC) + timedelta(seconds=3)  # so that it is not moved
+        # However slowly this runs, nothing is renewed before the end, and the hold keeps the events from being moved.
+        ended = threading.Event()
+        tracker = Tracker(Agent(os.environ["AGENT"]), running=[], alive=lambda _: not ended.wait())
+        hold, _ = call(os.environ["AGENT"], None, "POST", "/v1/holds", {"ttl": "5m"})
+        at = datetime.now(UTC) + timedelta(seconds=2)  # in a later window than the hold
         start = Change(NAME, "start", at, Size(2000), {"egress": 2**60}, dimensions={}, id="first")
         tracker.record(start)
         tracker.record(start)
@@ -31,6 +36,8 @@ class ClientTest(unittest.TestCase):
             tracker.record(Change(NAME, "meter", at, labels={"long": "x" * 70_000}))
         self.assertEqual(refused.exception.code, "too_large")
         tracker.record(Change(NAME, "end", at))
+        ended.set()
+        call(os.environ["AGENT"], None, "POST", "/v1/events", [{"type": "reap", "tenant": "held", "sandbox": "sb", "hold": hold["hold"]}])
         tracker.close()
         cell = Cell([os.path.join(os.path.dirname(__file__), "no.sock"), os.environ["STORE"]], name=os.environ["CELL"])
         window = cell.window(at)
