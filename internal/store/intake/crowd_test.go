@@ -1,13 +1,14 @@
 package intake
 
 import (
+	"flag"
 	"fmt"
-	"math"
-	"runtime"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -35,16 +36,9 @@ func newCrowd(t testing.TB, size int) *crowd {
 	return c
 }
 
-// second runs a second of the cell's life, and returns the processor time of the leader's polls.
-func (c *crowd) second() (spent time.Duration) {
+// second runs a second of the cell's life.
+func (c *crowd) second() {
 	const beats = 40
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	c.aroundPoll = func(poll func()) {
-		began := threadTime()
-		poll()
-		spent += threadTime() - began
-	}
 	for beat := range beats {
 		for i := beat; i < len(c.hosts); i += beats {
 			if up := c.sends(i, c.hosts[i]); up != nil {
@@ -53,13 +47,6 @@ func (c *crowd) second() (spent time.Duration) {
 		}
 		c.run(time.Second / beats)
 	}
-	return spent
-}
-
-func threadTime() time.Duration {
-	var now unix.Timespec
-	testkit.OK(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
-	return time.Duration(now.Nano())
 }
 
 // stalls are the ways in which a crowd's watermark can stand still.
@@ -87,27 +74,62 @@ var stalls = map[string]func(c *crowd, i int, h *host) *wire.Up{
 	},
 }
 
-// A look at every host for each entry makes the leader fall behind, and then the stall never ends. Two cells take turns, and the
-// best of several pairs of seconds counts, so that a machine whose speed varies cannot fail this.
-func TestAStallAddsLittleToTheLeadersWork(t *testing.T) {
-	testkit.Slow(t)
-	const hosts, mostTimes = 15_000, 5
-	steady := newCrowd(t, hosts)
-	for range 5 { // until its entries have no recaps
-		steady.second()
-	}
-	for name, sends := range stalls {
-		c := newCrowd(t, hosts)
-		c.second()
+// These make TestAStallAddsLittleToTheLeadersWork run one crowd, for another process that counts its statements.
+var (
+	crowdStall   = flag.String("crowd-stall", "", "a key of stalls, or nothing for a steady cell")
+	crowdSeconds = flag.Int("crowd-seconds", 0, "how long the crowd lives after its first second")
+)
+
+func runCrowd(t *testing.T) {
+	c := newCrowd(t, 15_000)
+	c.second()
+	if sends := stalls[*crowdStall]; sends != nil {
 		c.sends = func(i int, h *host) *wire.Up { return sends(c, i, h) }
-		for range 5 {
-			c.second()
-		}
-		times := math.Inf(1)
-		for pairs := 0; pairs < 8 && times > mostTimes; pairs++ {
-			times = float64(c.second()) / float64(steady.second())
-		}
-		if t.Logf("%s: %.1f times the work", name, times); times > mostTimes {
+	}
+	for range *crowdSeconds {
+		c.second()
+	}
+}
+
+// statements returns how many statements of the store a crowd's life takes, as counted by a build of these tests with coverage.
+func statements(t *testing.T, binary, stall string, seconds int) (n int) {
+	profile := filepath.Join(t.TempDir(), "profile")
+	run := exec.Command(binary, "-test.run=^"+t.Name()+"$", "-test.coverprofile="+profile, "-crowd-stall="+stall, fmt.Sprint("-crowd-seconds=", seconds))
+	if out, err := run.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	_, blocks, _ := strings.Cut(string(testkit.Must(os.ReadFile(profile))), "\n")
+	for block := range strings.Lines(blocks) {
+		var place string
+		var size, runs int
+		testkit.Must(fmt.Sscan(block, &place, &size, &runs))
+		n += size * runs
+	}
+	return n
+}
+
+// A look at every host for each entry makes the leader fall behind, and then the stall never ends.
+// The work is counted in statements, so the machine's speed plays no part.
+func TestAStallAddsLittleToTheLeadersWork(t *testing.T) {
+	if *crowdSeconds > 0 {
+		runCrowd(t)
+		return
+	}
+	testkit.Slow(t)
+	const settled = 5 // by then a steady cell's entries have no recaps, and a stall's hosts are late
+	binary := filepath.Join(t.TempDir(), "counting.test")
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-covermode=count", "-coverpkg=../...", "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	work := func(stall string) float64 {
+		return float64(statements(t, binary, stall, settled+1) - statements(t, binary, stall, settled))
+	}
+	// Each limit is about a quarter of a steady second above what the stall takes.
+	mostTimes := map[string]float64{"one host is away": 1.25, "half are away": 1, "no bound rises": 1.25, "all have backlog": 2}
+	steady := work("")
+	for name := range stalls {
+		times := work(name) / steady
+		if t.Logf("%s: %.3f times the %.0f statements of a steady second", name, times, steady); times > mostTimes[name] {
 			t.Errorf("%s: that is too much", name)
 		}
 	}

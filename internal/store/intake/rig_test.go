@@ -46,7 +46,6 @@ type rig struct {
 	unreadable       int              // the log cannot be searched up to here
 	clocks           *celltime.Keeper // nil for a time that is proven
 	replicas         statedLevels
-	aroundPoll       func(poll func())
 }
 
 type proposal struct {
@@ -56,7 +55,6 @@ type proposal struct {
 
 func newRig(t testing.TB) *rig {
 	r := &rig{TB: t, id: consensus.Identity{Cell: 7, Name: "c", Window: time.Second, Life: 1}, now: clock.Now{Wall: t0}, space: math.MaxInt64}
-	r.aroundPoll = func(poll func()) { poll() }
 	r.restart(nil)
 	return r
 }
@@ -107,8 +105,7 @@ func (r *rig) poll() bool {
 	for _, f := range r.flying {
 		p.InFlightBytes += int64(len(f.data))
 	}
-	var data []byte
-	r.aroundPoll(func() { data, _ = r.leader.Propose(p, r.now) })
+	data, _ := r.leader.Propose(p, r.now)
 	data = slices.Clone(data)
 	if data != nil {
 		r.flying = append(r.flying, proposal{data, r.now.Boot + r.commitDelay})
