@@ -102,6 +102,41 @@ func TestPagesGiveWhatJSONGives(t *testing.T) {
 	same("the stream", func(db *DB) []string { return streamed(t, db) })
 }
 
+// The pages that a query has no need of are spoiled, so it fails if it decodes one.
+func TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets(t *testing.T) {
+	const hours, tenants = 20, 8 * pagedTenants
+	_, url := billingtest.Postgres(t)
+	db := openNew(t, url)
+	session, rows := load(t, db), make([]billing.Line, tenants)
+	for i := range rows {
+		rows[i] = billing.Line{Tenant: fmt.Sprintf("t%04d", i), Usage: billing.Usage{Events: 1}}
+	}
+	for n := range hours {
+		write := hour(n, rows...)
+		write.Windows[0].Adjustments = []billing.Adjustment{{For: billingtest.Start.Add(-time.Hour), Line: rows[0]}}
+		testkit.Check(t, session.Write(t.Context(), write))
+	}
+	last := int64(billingtest.Start.Add((hours - 1) * time.Hour))
+	testkit.Must(db.sql.Exec(`CREATE TABLE customers AS SELECT name AS tenant, number FROM tenants; CREATE UNIQUE INDEX ON customers (number); ANALYZE`))
+	testkit.Must(db.sql.Exec(`UPDATE bill_pages SET data = '\x00' WHERE window_start < $1 AND sheet <> 0`, last-time.Hour.Microseconds()))
+	lastWindow := fmt.Sprint(" USING (window_start) WHERE windows.window_end > ", last)
+	for query, want := range map[string]int{
+		"bills JOIN windows" + lastWindow:                      tenants,
+		"adjustments JOIN windows" + lastWindow:                1,
+		"bills JOIN customers USING (tenant) WHERE number = 7": hours,
+		"bills WHERE tenant = 't0007'":                         hours,
+		"bills ORDER BY window_start DESC LIMIT 3":             3,
+		"adjustments ORDER BY window_start DESC LIMIT 1":       1,
+	} {
+		if got, err := all(t.Context(), db.sql, "SELECT running_us FROM "+query, nil, scanOne[string]); err != nil || len(got) != want {
+			t.Errorf("%s gives %d rows, not %d: %v", query, len(got), want, err)
+		}
+	}
+	if _, err := db.sql.Exec("SELECT sum(running_us) FROM bills"); err == nil {
+		t.Error("the spoiled pages can be decoded")
+	}
+}
+
 func describe(row billing.Row, lines []billing.RowLine) string {
 	row.Stored.FirstPiece = 0
 	return fmt.Sprintf("%+v", row) + jsonText(lines)

@@ -110,7 +110,7 @@ func (d *Dialect) pagedViews() string {
 	const (
 		// Each OFFSET has a value worked out once, and not at each use. The first also has the pages looked up for each sheet:
 		// in a plain join the planner would expect almost no rows, and so read all sheets for one tenant, or all tenants for each page.
-		records = `%s AS s, LATERAL (
+		records = `LATERAL (
 		SELECT data || '' AS data, CAST(CAST('x' || encode(substring(data FROM 2 FOR 4), 'hex') AS BIT(32)) AS INTEGER) AS size
 		FROM bill_pages AS p WHERE p.window_start = s.window_start AND p.sheet = %s AND %s
 		AND batch = (SELECT batch FROM line_batches AS b WHERE b.window_start = s.window_start AND b.commit_number = s.commit_number) OFFSET 0) AS fetched,
@@ -125,28 +125,35 @@ func (d *Dialect) pagedViews() string {
 		named  = `(SELECT '{' || coalesce(string_agg(CAST(names -> (CAST(f[i] AS INTEGER) / 2) AS TEXT) || ':' || %s, ','), '') || '}'
 		FROM generate_series(%d, cardinality(f), 2) AS i WHERE CAST(f[i] AS INTEGER) %% 2 = %d)`
 		rowAmounts, lineAmounts = 8, 6 // where the pairs begin
-		ofTenant                = " AND tenants.sheet = s.sheet AND name = tenant"
+		ofTenant                = "tenants.sheet = s.sheet AND name = tenant"
 	)
 	meters := func(first int) string { return fmt.Sprintf(named, "f[i + 1]", first, 1) }
 	sizes := func(first int) string { return fmt.Sprintf(named, "CAST(f[i + 1] AS NUMERIC) * "+factor, first, 0) }
-	rows := func(table string) string {
-		return fmt.Sprintf(records, table, PagedSheet(table), "page = 0", "records")
-	}
+	pageRows := func(table string) string { return fmt.Sprintf(records, PagedSheet(table), "page = 0", "records") }
+	rows := func(table string) string { return table + " AS s, " + pageRows(table) }
 	lines := func(table string) string {
-		return fmt.Sprintf(records, table, PagedSheet(table), "page > 0", "unnest(string_to_array(records, 'b'))")
+		return table + " AS s, " + fmt.Sprintf(records, PagedSheet(table), "page > 0", "unnest(string_to_array(records, 'b'))")
 	}
-	row := sums + ", " + meters(rowAmounts) + ", commit_number, " + sizes(rowAmounts)
+	// The two forms meet within each sheet. If the whole view were a union, a join or a LIMIT could use no index, and would decode every sheet.
+	anyRows := func(table string) string {
+		return table + ` AS s, LATERAL (
+	SELECT ordinality AS place, {field 0 of line} AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
+		CAST({field 2 of line} AS NUMERIC) AS running_us, CAST({field 3 of line} AS NUMERIC) AS vcpu_milli_us,
+		CAST({field 4 of line} AS NUMERIC) AS memory_mib_us, {field 5 of line} AS meters, coalesce({field 6 of line}, '{}') AS sizes_us FROM {lines}
+	UNION ALL SELECT place, tenant, CAST(f[5] AS BIGINT), ` + sums + ", " + meters(rowAmounts) + ", " + sizes(rowAmounts) + " FROM " + pageRows(table) + ") AS shown"
+	}
+	const amounts = "running_us, vcpu_milli_us, memory_mib_us, meters, commit_number, sizes_us"
 	line := "sets ->> CAST(f[5] AS INTEGER), " + sums + ", " + meters(lineAmounts) + ", " + sizes(lineAmounts) + ", commit_number"
 	wholeRow := "'{}', " + sums + ", " + meters(rowAmounts) + ", " + sizes(rowAmounts) + ", commit_number"
 	const hasNoLines = " AND f[6] = '0'"
 	billLines, adjustmentLines := d.lineViews()
-	return d.types.Replace(billsView + `
-UNION ALL SELECT window_start, CAST(s.sheet AS BIGINT) * 65536 + place, window_end, name, CAST(f[5] AS BIGINT), ` + row + `
-	FROM tenants, ` + rows("sheets") + ofTenant + ";" + adjustmentsView + `
-UNION ALL SELECT window_start, for_window_start, tenant, ` + row + " FROM " + rows("adjustment_sheets") + `;
+	return d.types.Replace(`
+CREATE OR REPLACE VIEW bills AS SELECT window_start, CAST(s.sheet AS BIGINT) * 65536 + place AS line, window_end, name AS tenant, events, ` + amounts + `
+	FROM tenants, ` + anyRows("sheets") + " WHERE " + ofTenant + `;
+CREATE OR REPLACE VIEW adjustments AS SELECT window_start, for_window_start, tenant, ` + amounts + " FROM " + anyRows("adjustment_sheets") + `;
 CREATE OR REPLACE ` + billLines + `
-UNION ALL SELECT window_start, window_end, name, ` + line + " FROM tenants, " + lines("sheets") + ofTenant + `
-UNION ALL SELECT window_start, window_end, name, ` + wholeRow + " FROM tenants, " + rows("sheets") + ofTenant + hasNoLines + `;
+UNION ALL SELECT window_start, window_end, name, ` + line + " FROM tenants, " + lines("sheets") + " AND " + ofTenant + `
+UNION ALL SELECT window_start, window_end, name, ` + wholeRow + " FROM tenants, " + rows("sheets") + " AND " + ofTenant + hasNoLines + `;
 CREATE OR REPLACE ` + adjustmentLines + `
 UNION ALL SELECT window_start, for_window_start, tenant, ` + line + " FROM " + lines("adjustment_sheets") + `
 UNION ALL SELECT window_start, for_window_start, tenant, ` + wholeRow + " FROM " + rows("adjustment_sheets") + hasNoLines)
