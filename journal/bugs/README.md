@@ -1006,3 +1006,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | **open** | a further size of 0 passes for a resize | `TestBug3646AFurtherSizeOfZeroIsNoResize` |
 | [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |
 | [3680](bug-3680-a-marker-with-many-passed-hosts-was-too-large.md) | delivery | closed | a marker with many passed hosts was too large | `TestAMarkerWithManyPassedHostsFitsAndCountsThemAll` |
+| [3740](bug-3740-a-join-with-bills-decoded-every-sheet.md) | biller | closed | a join with view `bills` decoded every sheet | `TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets` |
