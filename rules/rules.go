@@ -58,7 +58,7 @@ type Charge struct {
 // before the window's end, count the charges up to that end, and subtract what earlier windows have billed.
 func Stays(events []Event) []Stay {
 	names := new(ident.Names)
-	judge := steps.Judge{Hosts: names.Hosts.Value}
+	judge := steps.Judge{Hosts: names.Hosts.Value, Sets: &names.Sets}
 	verdict := judge.Bill(stepsOf(events, names))
 	var stays []Stay
 	for _, s := range verdict.Stays {

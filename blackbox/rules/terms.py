@@ -9,6 +9,8 @@ from blackbox.rules.stays import MARGIN, SECOND, Event, Stay, took_over
 
 def sized(terms: Record, level: int) -> Record:
     """The terms other than the lease. Below level 3, one that is 0 or empty differs from one that was never given."""
+    if level >= 3:
+        terms = terms | {"sizes": {name: size for name, size in terms.get("sizes", {}).items() if int(size)}}
     return {name: term for name, term in terms.items() if name != "lease_ms" and (term or level < 3)}
 
 

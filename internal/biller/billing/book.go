@@ -149,7 +149,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: func() int64 { return b.Sets.Bytes() + b.rates.Bytes() + b.ledgerBytes.Load() }}
 	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages, Guard: &b.Guard}, firstFile)
 	for range b.pool.Workers {
-		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})
+		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value, Sets: &b.Sets}, after: rules.Judge{Hosts: b.Hosts.Value, Sets: &b.Sets}})
 	}
 	return b
 }

@@ -42,7 +42,7 @@ func ExplainShards(options Options, saved State, tenant string, shards ident.Sha
 		return nil, err
 	}
 	var stays []Stay
-	judge := rules.Judge{Hosts: b.Hosts.Value}
+	judge := rules.Judge{Hosts: b.Hosts.Value, Sets: &b.Sets}
 	reached := saved.Reached(tenant)
 	to = min(to, reached)
 	for k, r := range found {

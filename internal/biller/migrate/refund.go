@@ -115,7 +115,7 @@ func (r *revision) owed(tenant uint32, from event.Time) (accounts, error) {
 	if err != nil {
 		return nil, err
 	}
-	owed, judge := accounts{}, rules.Judge{Hosts: r.Hosts.Value}
+	owed, judge := accounts{}, rules.Judge{Hosts: r.Hosts.Value, Sets: &r.Sets}
 	for _, sb := range sandboxes {
 		steps := rules.DropSplit(sources{r.Names, r.Since}.reconcile(sb.Steps))
 		owed.charge(r.Correction, r.adjustable(judge.Bill(steps).Charged), 1)

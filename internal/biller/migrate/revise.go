@@ -99,7 +99,7 @@ func (r *revision) judgeIfFull() error {
 
 // reviseUnnamed revises the summaries whose names no log has.
 func (r *revision) reviseUnnamed() error {
-	before, after := rules.Judge{Hosts: r.Hosts.Value}, rules.Judge{Hosts: r.Hosts.Value}
+	before, after := rules.Judge{Hosts: r.Hosts.Value, Sets: &r.Sets}, rules.Judge{Hosts: r.Hosts.Value, Sets: &r.Sets}
 	for i := range r.Store().Unnamed.Sandboxes {
 		sb := &r.Store().Unnamed.Sandboxes[i]
 		if !r.revises(sb.Tenant) {

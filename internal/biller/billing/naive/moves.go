@@ -247,6 +247,7 @@ func (j *judge) unleased(e, adopt *Event) terms {
 	if !adopt.BeforeLevel3 {
 		maps.DeleteFunc(t.values, func(_ string, amount int64) bool { return amount == 0 })
 		t.sizes, t.dimensions = append([]event.Value{}, t.sizes...), append([]event.Label{}, t.dimensions...)
+		t.sizes = slices.DeleteFunc(t.sizes, func(size event.Value) bool { return size.Amount == 0 })
 	}
 	return t
 }

@@ -275,13 +275,11 @@ func (j *Judge) outgrew(old, stay *Stay) bool {
 		return false
 	}
 	after := min(stay.From+skew, j.stopOf(stay).place)
-	unbilled := uint8(LeaseBit)
-	if j.points[stay.first].step.Marks&AdoptAtLevel3 != 0 { // a term that is first given as 0 or empty bills the same
-		unbilled = allTerms | SetBits
-	}
+	atLevel3 := j.points[stay.first].step.Marks&AdoptAtLevel3 != 0
 	for at := old.first; at != old.last; at = j.points[at].next {
 		before, renew := &j.points[at], &j.points[j.points[at].next]
-		if renew.place > after && renew.terms.unleased(unbilled) != before.terms.unleased(unbilled) {
+		changed := renew.place > after && renew.terms.unleased() != before.terms.unleased()
+		if changed && (!atLevel3 || !renew.terms.costsAs(&before.terms, j.Sets)) {
 			return j.countsAsLevel2(&j.points[stay.first])
 		}
 	}

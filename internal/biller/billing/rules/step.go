@@ -99,9 +99,15 @@ func (t *Terms) SetSets(shape *event.Shape, table *sets.Table, until event.Time,
 // Leased reports whether the terms have a lease.
 func (t *Terms) Leased() bool { return t.Given&LeaseBit != 0 }
 
-// unleased returns the terms without their lease, and without some bits of Given.
-func (t *Terms) unleased(bits uint8) Terms {
-	return Terms{Size: t.Size, Sets: t.Sets, Given: t.Given &^ bits}
+// unleased returns the terms without their lease.
+func (t *Terms) unleased() Terms {
+	return Terms{Size: t.Size, Sets: t.Sets, Given: t.Given &^ LeaseBit}
+}
+
+// costsAs reports whether a second is billed alike under both terms. So a term that is 0 or empty equals a missing one.
+func (t *Terms) costsAs(u *Terms, table *sets.Table) bool {
+	return t.Size == u.Size && t.Sets[DimensionSet] == u.Sets[DimensionSet] &&
+		t.Sets.Sizes(table).NonZero() == u.Sets.Sizes(table).NonZero()
 }
 
 // Sized reports whether the terms have vcpu_milli.

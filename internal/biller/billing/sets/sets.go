@@ -54,6 +54,17 @@ func (s Sizes) All(yield func(name string, amount int64) bool) {
 	}
 }
 
+// NonZero returns the set without its sizes of 0.
+func (s Sizes) NonZero() Sizes {
+	var kept []event.Value
+	for name, amount := range s.All {
+		if amount != 0 {
+			kept = append(kept, event.Value{Name: name, Amount: amount})
+		}
+	}
+	return Sizes(AppendSizes(nil, kept))
+}
+
 // Map returns the sizes by name, or nil if there is none.
 func (s Sizes) Map() map[string]int64 {
 	if s == "" {

@@ -46,7 +46,7 @@ func (st *Store) planForgetting(pages history.Store) *sieve {
 	config := Config{Cells: st.Cells, Names: new(ident.Names), Pages: pages, Pool: spread.Pool{Workers: 1}}
 	return &sieve{
 		horizon: st.Forgetting.Horizon, checkpoint: st.lastSaved, codec: New(config, 1),
-		judge: rules.Judge{Hosts: config.Hosts.Value}, unarchived: map[ident.Key]event.Time{}, goesOn: map[ident.Key]bool{},
+		judge: rules.Judge{Hosts: config.Hosts.Value, Sets: &config.Sets}, unarchived: map[ident.Key]event.Time{}, goesOn: map[ident.Key]bool{},
 	}
 }
 
@@ -96,7 +96,7 @@ func (s *sieve) dropSets() {
 	const mostBytes = 1 << 20
 	if s.codec.Sets.Bytes() > mostBytes {
 		s.codec.Names = new(ident.Names)
-		s.judge.Hosts = s.codec.Hosts.Value
+		s.judge.Hosts, s.judge.Sets = s.codec.Hosts.Value, &s.codec.Sets
 	}
 }
 
