@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
@@ -92,6 +94,27 @@ func TestBug3322OnlyItsBillerSpeaksForADatabase(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused(t *testing.T) {
+	c := newCell(t, 1, store.Config{})
+	leaderDir := c.tlsDir(link.Reader, "billing")
+	tell := func(dir string) func() error {
+		biller := testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: dir}))
+		t.Cleanup(func() { biller.Close() })
+		return func() error {
+			_, err := biller.Witness(testkit.Context(c), cell.WitnessRequest{Database: &cell.Database{Owner: "db-1", ID: "a"}})
+			return err
+		}
+	}
+	leader, standby := tell(leaderDir), tell(c.tlsDir(link.Biller, "billing"))
+	c.check(leader())
+	c.check(standby())
+	if err := leader(); cell.CodeOf(err) != cell.Forbidden {
+		t.Fatalf("a reader's certificate gets %v", err)
+	}
+	c.check(certs.Issue(c.ca, leaderDir, certs.Request{Role: link.Biller, Name: "billing", Valid: time.Hour}))
+	testkit.Eventually(t, "the new certificate to be used", func() bool { return leader() == nil })
 }
 
 func TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo(t *testing.T) {

@@ -52,6 +52,9 @@ func (n *Net) call(ctx context.Context, addr, method, path string, header http.H
 	if err != nil {
 		return nil, n.unreachable(addr, errors.Unwrap(err))
 	}
+	if resp.StatusCode == http.StatusForbidden { // a connection keeps its certificate, and a renewed one may have another role
+		defer n.client.CloseIdleConnections()
+	}
 	defer resp.Body.Close()
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		return resp.Header, httpapi.Refusal(resp)
