@@ -58,13 +58,26 @@ type showing struct {
 	first, last event.Time
 	seenBoot    time.Duration
 	openBoot    time.Duration // the last in this boot at which the journal was open, since a failed start may record no clock
+	markedBoot  time.Duration // the last in this boot at which it was open and had not stopped writing
 	looked      bool          // the journal has read this clock, as it does at each append and twice a second
 }
 
 func (s *showing) wallError() time.Duration { return s.wall.Sub(s.at) }
 
 // noteWall follows each of the host's steps.
-func (h *host) noteWall() { h.noteWallIn(h.circumstances) }
+func (h *host) noteWall() {
+	h.noteWallIn(h.circumstances)
+	if h.journal.Failed() == nil {
+		h.showing.markedBoot = h.showing.openBoot
+	}
+}
+
+// noteStart precedes a start, which cannot know that the clock stayed as it was after the last journal stopped writing.
+func (h *host) noteStart() {
+	if h.showing != nil {
+		h.showing.openBoot = h.showing.markedBoot
+	}
+}
 
 func (h *host) noteWallIn(circumstances func() stamp) {
 	now, was := h.clock(), h.showing
@@ -75,7 +88,7 @@ func (h *host) noteWallIn(circumstances func() stamp) {
 		h.id.showings = append(h.id.showings, h.showing)
 		if was != nil && was.bootID == h.bootID {
 			h.showing.first, was.last = now.Wall.Add(max(was.openBoot-unnoticed, 0)-now.Boot), was.last.Add(now.Boot-was.seenBoot+unnoticed)
-			h.showing.openBoot = was.openBoot
+			h.showing.openBoot, h.showing.markedBoot = was.openBoot, was.markedBoot
 		}
 	}
 	h.showing.last, h.showing.seenBoot, h.showing.openBoot = now.Wall, now.Boot, now.Boot

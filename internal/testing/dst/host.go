@@ -88,6 +88,7 @@ func (h *host) open() error {
 	fenceAfter := h.chooseAck(&opt)
 	opt.LocalIDs = h.oneIn(3) // so it differs between starts, copies and adopters
 	h.localIDs = opt.LocalIDs
+	h.noteStart()
 	j, err := journal.Open(opt, h.clock())
 	if err != nil || h.disk.Dead() { // the process can die in a write whose failure Open ignores
 		h.noteFailedStart()
