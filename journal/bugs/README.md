@@ -990,7 +990,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3500](bug-3500-a-live-trail-had-holes.md) | biller | closed | the trail lacked recent events of a slow host | `TestBug3500ALateStopAfterALargeLiveBatchReadsNoCell` |
 | [3520](bug-3520-a-standby-went-by-its-own-last-save.md) | biller | closed | a standby went by its own last save | `TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews` |
 | [3540](bug-3540-a-busy-biller-took-a-cell-for-silent.md) | biller | closed | a biller that was behind took a cell for silent | `TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller` |
-| [3560](bug-3560-a-future-time-takes-an-earlier-clocks-error.md) | agent | **open** | a time in the future takes an earlier clock's error | `TestCutoff` |
+| [3560](bug-3560-a-future-time-takes-an-earlier-clocks-error.md) | checks | closed | the checker misjudged when a stopped journal last saw its clock | `TestCutoff` |
 | [3561](bug-3561-a-guest-shook-hands-for-ever.md) | checks | closed | a copy whose epoch had left shook hands for ever | `TestCutoff` |
 | [3580](bug-3580-a-stall-overloaded-a-large-cell.md) | store | closed | a stall overloaded a large cell, which then never ended it | `TestAStallAddsLittleToTheLeadersWork` |
 | [3581](bug-3581-a-follower-on-a-slow-link-got-the-log-three-times.md) | store | closed | a follower on a slow link was sent the log three times | `TestAFollowerOnASlowLinkIsSentTheLogAboutOnce` |
@@ -1003,7 +1003,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3643](bug-3643-an-empty-set-passed-for-a-resize.md) | biller | closed | an empty set passed for a resize | `TestP9WorkedExamples` |
 | [3644](bug-3644-a-restored-state-charged-twice-under-another-mapping.md) | delivery | closed | a restored state charged twice under another mapping | `TestBug3644AStateThatWentBackWithoutTheBillsChargesNothingTwice` |
 | [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | **open** | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |
-| [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | **open** | a further size of 0 passes for a resize | `TestBug3646AFurtherSizeOfZeroIsNoResize` |
+| [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | closed | a further size of 0 passed for a resize | `TestP9WorkedExamples` |
 | [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |
 | [3680](bug-3680-a-marker-with-many-passed-hosts-was-too-large.md) | delivery | closed | a marker with many passed hosts was too large | `TestAMarkerWithManyPassedHostsFitsAndCountsThemAll` |
 | [3740](bug-3740-a-join-with-bills-decoded-every-sheet.md) | biller | closed | a join with view `bills` decoded every sheet | `TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets` |
+| [3760](bug-3760-a-renewed-biller-kept-its-old-role.md) | store | closed | a renewed biller kept its old role | `TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused` |
+| [3761](bug-3761-a-containers-new-boot-cuts-dated-time.md) | agent | **open** | a container's new boot cuts dated time | `TestBug3761AContainersNewBootCutsNoDatedTime` |

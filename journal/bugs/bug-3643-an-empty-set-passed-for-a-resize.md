@@ -6,6 +6,6 @@
 
 **Fix.** It no longer does, for an adopt that lands at level 3. Release 0.5.0 may have billed earlier ones, and a rebuilt database must agree with it.
 
-**Left.** [A further size of 0](bug-3646-a-further-size-of-0-passes-for-a-resize.md).
+**Later.** [A further size of 0](bug-3646-a-further-size-of-0-passes-for-a-resize.md) needed a fix of its own.
 
 **Test.** `TestP9WorkedExamples` has two such cases.

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func newLevelled(t *testing.T, at int) *rig {
@@ -182,6 +183,43 @@ func TestBug3640TimeAroundARebootIsChargedOrMarked(t *testing.T) {
 			}
 		}
 	}
+}
+
+// followManualAfterAReboot has a sandbox outlive its agent by a minute. After the reboot, its daemon sends the missed renew
+// and the stop with their uptimes, and then a wake. It returns an error unless the bill is exact and has no mark.
+func followManualAfterAReboot(t *testing.T, kernelStaysUp bool) error {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(claimFor("sb", 5*time.Minute, false))
+	r.disk.Crash()
+	var missed []event.Event
+	for _, kind := range []event.Type{event.Renew, event.Hibernate} {
+		r.elapse(30 * time.Second)
+		missed = append(missed, r.withUptime(about(kind, "sb")))
+	}
+	if r.elapse(time.Hour); !kernelStaysUp {
+		r.now.Boot = time.Second
+	}
+	r.options.BootID += "+"
+	r.reopen()
+	r.pass(0)
+	r.save(missed...)
+	r.save(r.withUptime(about(event.Wake, "sb")))
+	r.pass(10 * time.Second)
+	r.save(r.withUptime(about(event.Reap, "sb")))
+	events, _ := r.shipped(0)
+	marked := slices.ContainsFunc(events, func(e event.Event) bool { return e.Guessed })
+	if got := r.chargedTimes(r.Saved().Seq)["sb"]; got != 70*time.Second || marked {
+		return fmt.Errorf("70 s are charged as %v, marked=%t", got, marked)
+	}
+	return nil
+}
+
+func TestP9ADaemonThatDatesWhatItMissedGetsNoMarkAfterAReboot(t *testing.T) {
+	testkit.Check(t, followManualAfterAReboot(t, false))
+}
+
+func TestBug3761AContainersNewBootCutsNoDatedTime(t *testing.T) {
+	testkit.KnownBug(t, 3761, followManualAfterAReboot(t, true))
 }
 
 // A forced exit says when the sandbox ended. With no wake, nothing says when it was restored.
