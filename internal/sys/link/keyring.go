@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/stamps"
 )
 
@@ -110,14 +111,16 @@ func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 	if k.stamps.Unchanged(k.readAt) && k.files != "" {
 		return k.config, nil
 	}
-	files := k.digest()
-	if files == k.files {
+	// A lack of descriptors says nothing about files whose stamps are as they were.
+	files, noDescriptor := k.digest()
+	if files == k.files || noDescriptor && k.stamps.WasRoutine() && k.files != "" {
 		return k.config, nil
 	}
 	config, err := k.load()
 	switch k.files = ""; {
 	case err == nil:
-		if k.fault = ""; files == k.digest() {
+		k.fault = ""
+		if after, _ := k.digest(); files == after {
 			k.files = files
 		}
 	case k.config == nil:
@@ -154,13 +157,14 @@ func (n *Net) TLSFault() error {
 }
 
 // digest spares parsing files that have not changed.
-func (k *keyring) digest() string {
+func (k *keyring) digest() (files string, noDescriptor bool) {
 	sum := sha256.New()
 	for _, name := range followedFiles {
 		text, err := os.ReadFile(filepath.Join(k.dir, name))
 		fmt.Fprintf(sum, "%v %d %s", err, len(text), text)
+		noDescriptor = noDescriptor || disk.NoDescriptor(err)
 	}
-	return string(sum.Sum(nil))
+	return string(sum.Sum(nil)), noDescriptor
 }
 
 // load keeps the last of each part that fails, so that a half-made renewal holds up no revocation.

@@ -29,6 +29,7 @@ type Set struct {
 	stamps []stamp
 	// seenAt is when the stamps were first as they are, and checkedAt is when Unchanged last returned false.
 	seenAt, checkedAt time.Time
+	routine           bool
 }
 
 // Follow returns a Set that looks at the paths through stat, which behaves like os.Stat.
@@ -46,12 +47,15 @@ func (s *Set) Unchanged(now time.Time) bool {
 			s.stamps[i], s.seenAt = found, now
 		}
 	}
-	if s.checkedAt.Sub(s.seenAt) >= Settle && now.Sub(s.checkedAt) < Longest {
+	if s.routine = s.checkedAt.Sub(s.seenAt) >= Settle; s.routine && now.Sub(s.checkedAt) < Longest {
 		return true
 	}
 	s.checkedAt = now
 	return false
 }
+
+// WasRoutine reports whether Unchanged has just returned false only because Longest had passed.
+func (s *Set) WasRoutine() bool { return s.routine }
 
 func (s *Set) stampOf(path string) stamp {
 	info, err := s.stat(path)
