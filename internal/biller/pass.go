@@ -97,7 +97,7 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	err = p.bill(ctx, session, rewind)
 	// Retention follows the biller that commits, and so do the database's pages. So what one that has
 	// been overtaken fails to find is no fault. Every standby counts as overtaken, so the cause is kept for the log.
-	if ctx.Err() == nil && !isRivals(err) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
+	if ctx.Err() == nil && !isRivals(err) && !errors.Is(err, errRepinned) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
 		return fmt.Errorf("%s; %w", err.Error(), errFailedBeside)
 	}
 	return err

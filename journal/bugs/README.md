@@ -1006,6 +1006,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | closed | a further size of 0 passed for a resize | `TestP9WorkedExamples` |
 | [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |
 | [3680](bug-3680-a-marker-with-many-passed-hosts-was-too-large.md) | delivery | closed | a marker with many passed hosts was too large | `TestAMarkerWithManyPassedHostsFitsAndCountsThemAll` |
+| [3700](bug-3700-a-healthy-host-is-passed.md) | store | **open** | the cutoff passes a healthy host that meets a dead replica | `TestCutoffSparesHealthyHosts` |
+| [3701](bug-3701-a-false-warning-at-a-change-of-close-at.md) | biller | closed | a change of `--close-at` was logged as a fault | `TestTheCutoffEndsAStallAndAnotherDatabaseGivesTheSameRows` |
+| [3702](bug-3702-a-crawl-began-with-a-replica-down.md) | checks | closed | a crawl began while a replica was down | `TestCutoffSparesHealthyHosts` |
 | [3720](bug-3720-a-lack-of-descriptors-closed-every-connection.md) | access | closed | a lack of descriptors closed every connection | `TestBug3720OnlyAChangedDirectoryNeedsADescriptor` |
 | [3740](bug-3740-a-join-with-bills-decoded-every-sheet.md) | biller | closed | a join with view `bills` decoded every sheet | `TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets` |
 | [3760](bug-3760-a-renewed-biller-kept-its-old-role.md) | store | closed | a renewed biller kept its old role | `TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused` |

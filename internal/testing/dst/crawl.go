@@ -50,12 +50,12 @@ func (w *world) crawl() {
 
 // awaitStops waits until every replica that has been signalled to stop has restarted and serves. A signal that
 // reaches a paused process is handled at the pause's planned end, even if a calm has cut the pause short.
+// So the replica may be stopping, or already down.
 func (w *world) awaitStops() {
 	stopping := func(r *replica) bool { return r.process.alive() && r.process.stopping }
-	if !slices.ContainsFunc(w.replicas, stopping) {
-		return
+	if slices.ContainsFunc(w.replicas, stopping) {
+		w.reached["stop that outlasts a calm"]++
 	}
-	w.reached["stop that outlasts a calm"]++
 	w.await(func() string {
 		if slices.ContainsFunc(w.replicas, stopping) {
 			return "a replica does not stop"

@@ -12,6 +12,9 @@ func TestACrawlWaitsForAStopThatOutlastsTheCalm(t *testing.T) {
 	if result := RunWithHealthyDisposableHosts(511016, nil); result.Failure != nil { // the seed that first had such a stop
 		t.Error(result.Failure)
 	}
+	if result := RunWithHealthyHosts(1455, nil); result.Failure != nil { // here the replica is already down
+		t.Error(result.Failure)
+	}
 	for seed := range uint64(8) {
 		w := newWorld(seed, nil)
 		w.disposing = &disposing{fenceAfter: 5 * time.Second, healthy: true}

@@ -133,6 +133,10 @@ func (c *cutoffRun) billedEvents(windows []billdb.Window) (histories map[string]
 				billed[f], events = true, events+1
 				histories[f.event.Sandbox] = append(histories[f.event.Sandbox], c.asLanded(f, at))
 			}
+			// Only a recovered cell can land an event in a complete window, and only from a copy. See checkBilledOnce.
+			if !billed[f] && at.time < w.CompleteThrough && (life.earlier == nil || !f.host.cloned) {
+				c.t.Fatalf("cutoff: the window at %s is complete through %s, and no bill has %v at %s", show(w.Start), show(w.CompleteThrough), f, show(at.time))
+			}
 		}
 		if events != w.Events {
 			c.t.Fatalf("cutoff: the window at %s has %d events, and %d are due in it", show(w.Start), w.Events, events)

@@ -76,6 +76,9 @@ func TestTheCutoffEndsAStallAndAnotherDatabaseGivesTheSameRows(t *testing.T) {
 
 	d.startTally("--close-at", "cutoff", "--metrics-listen", addr)
 	cut := d.awaitWindow("away")
+	if said := d.biller.output(); strings.Contains(said, "the cells have changed") {
+		t.Errorf("the change of the flag is logged as a fault:\n%s", said)
+	}
 	to := []string{"--to", cut.End.String()}
 	if billed := d.metered(); billed != 10 {
 		t.Errorf("%d are billed while the host is away", billed)
