@@ -54,4 +54,8 @@ SCENARIOS = [
     Scenario("authority", "random", 70, "--lines --lanes authority,host --only kill,restart,cut_off"),
     Scenario("visit", "random", 130, "--lines --lanes visit,replica,biller --only kill,pause,isolate,commit_kill"),
     Scenario("brief", "random", 45, "--lines --late --lanes daemon,replica,biller --only crash,crash_with_agent,kill"),
+    Scenario("cutoff", "random", 70, "--lines --late --cutoff pg,lite --lanes host,copy,standby"),
+    Scenario("cutoff-losses", "losses", 45, "--lines --cutoff pg"),
+    Scenario("cutoff-recover", "recover", 65, "--cells 1 --lines --cutoff pg --lanes host"),
+    Scenario("cutoff-recover-second", "recover", 65, "--cells 1 --lines --cutoff lite --lanes host"),
 ]

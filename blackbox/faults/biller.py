@@ -43,8 +43,9 @@ class Biller(Lane):
         return self.rng.choice(["tally", "rival"])
 
     def kill(self) -> str:
-        """The two billers of one database may then differ in --by-tenant."""
-        self.fleet.nodes["pg"].change("flags", ["--by-tenant"] * (self.fleet.args.grants and self.rng.random() < 0.8))
+        """The two billers of one database may then differ in --by-tenant or --close-at."""
+        flags = self.fleet.closing_flags("pg")
+        self.fleet.nodes["pg"].change("flags", flags * (bool(flags) and self.rng.random() < 0.8))
         return self.outage(["pg"], "kill", self.biller())
 
     def kill_both(self) -> str:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import collections
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from blackbox.judge.cell import Cell
@@ -33,6 +33,9 @@ class Check:
         self.closed_at = {
             micros(w["window_start"]): micros(w["closed_at"]) / 1e6 for w in self.printed("biller-a", "window")
         }
+        # For each biller that passed a host, each cell's events, with the late ones moved to where they are due
+        self.streams: dict[str, list[list[Record]]] = {}
+        self.lines: dict[str, Mapping[Any, int]] = {}  # each biller's lines, as lines.amounts gives them
         self.doubted: set[str] = set()  # the tenants on whom billers may differ
         # When the checker's own proxy stood still, or mostly waited for a core
         self.starved = [(r["t0"], r["t1"]) for r in self.gathered("ops") if r["k"] in ("starved", "crowded")]
@@ -49,6 +52,20 @@ class Check:
             return r["r"]["reason"] if is_apart else r["k"]
 
         return [r["r"] for r in self.billers[name] if kind(r) == k]
+
+    def streams_of(self, name: str) -> list[list[Record]]:
+        """Each cell's events, at the times by which that biller must bill them."""
+        return self.streams.get(name) or [c.stream for c in self.cells]
+
+    def events_of(self, name: str) -> list[Record]:
+        return [e for stream in self.streams_of(name) for e in stream]
+
+    def must_agree(self, names: Collection[str]) -> list[tuple[str, str]]:
+        """Pairs of billers that have the same events in each window."""
+        groups: dict[object, list[str]] = collections.defaultdict(list)
+        for name in sorted(names):
+            groups[tuple(e["t"] for e in self.events_of(name)) if name in self.streams else None].append(name)
+        return [pair for group in groups.values() for pair in zip(group, group[1:])]
 
     def may_close_again(self, name: str, start: int, seen: float = float("-inf")) -> bool:
         """Whether a failover of the biller's database, after the time `seen`, can have lost a commit of that window."""

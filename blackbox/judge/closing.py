@@ -7,6 +7,7 @@ import math
 from operator import itemgetter
 
 from blackbox.judge.check import Check
+from blackbox.judge.cutoff import compare_cut_windows, complete_through
 from blackbox.judge.events import AMOUNTS
 from blackbox.judge.log import compare_window
 from blackbox.records import Record, clock, micros, page_hash, rfc3339, row_print
@@ -27,8 +28,11 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
     if end < check.last_time * 1e6:
         check.bad["progress: the biller did not reach the last append"].append((name, rfc3339(end)))
     check.count["P7 windows closed"] += len(windows)
-    for start, w in zip(starts, windows):
-        compare_window(check.bad, "closed window", w, start, check.cells)
+    if name in check.streams:
+        compare_cut_windows(check, name)
+    else:
+        for start, w in zip(starts, windows):
+            compare_window(check.bad, "closed window", w, start, check.cells)
     got, prints = check.rows.setdefault(name, {}), collections.defaultdict(list)
     for r in rows:
         at = micros(r["window_start"]), r["tenant"]
@@ -53,7 +57,8 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
             visits = [v for v in c.files["ops"] if v["k"] == "billed" and name == "biller-a"]
             if any(not v["t0"] < micros(s) / 1e6 < v["t"] for v in visits):
                 continue
-            if any(q["t0"] > r["t"] and q["w"] < micros(s) + check.width for q in c.queries):
+            proven = complete_through(r["w"]) if name in check.streams else micros(s) + check.width
+            if any(q["t0"] > r["t"] and q["w"] < proven for q in c.queries):
                 check.bad["P7 closed before every cell had sealed it"].append((name, f"cell {i}", s, clock(r["t"])))
     closed: dict[int, float] = {}  # when each window was last logged as closed
     for r in sorted(check.gathered("closers-" + name), key=itemgetter("t")):

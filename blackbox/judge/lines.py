@@ -37,20 +37,20 @@ def differences(a: Mapping[Any, int], b: Mapping[Any, int]) -> list[tuple[Any, i
 
 
 def bill_lines(check: Check) -> None:
-    bad, count, width, billed = check.bad, check.count, check.width, {}
+    bad, count, width, billed = check.bad, check.count, check.width, check.lines
     real = truth.usage_by_line([facts for c in check.cells for _, facts in c.named("truth-")], width)
-    meters: collections.Counter[Amount] = collections.Counter()
-    for e in (e for c in check.cells for e in c.stream):
-        for k in e.get("values", {}).keys() - {"vcpu_milli", "memory_mib", "lease_ms"}:
-            meters[e["tenant"], e["t"] // width * width, None, truth.line(e.get("dimensions")), "values." + k] += int(
-                e["values"][k]
-            )
 
     def compare(complaint: str, name: object, a: Mapping[Any, int], b: Mapping[Any, int]) -> None:
         for d in sorted(differences(a, b), key=str):
             bad["lines: " + complaint].append((name, *d))
 
     for name in check.billers:
+        meters: collections.Counter[Amount] = collections.Counter()
+        for e in check.events_of(name):
+            for k in e.get("values", {}).keys() - {"vcpu_milli", "memory_mib", "lease_ms"}:
+                meters[e["tenant"], e["t"] // width * width, None, truth.line(e.get("dimensions")), "values." + k] += int(
+                    e["values"][k]
+                )
         printed = {k: check.printed(name, k) for k in ("line", "adjustment line")}
         got, adjusted = (amounts(found, True) for found in printed.values())
         billed[name] = got
@@ -115,8 +115,7 @@ def bill_lines(check: Check) -> None:
                 and r["h"] != page_hash(sorted(prints[r["start"]]))
             ):
                 bad["lines: those of a closed window changed"].append((name, r["start"]))
-    names = sorted(billed)
-    for a, b in zip(names, names[1:]):
+    for a, b in check.must_agree(billed):
         end = min(check.ends[a], check.ends[b])
         compare(
             "two billers differ",

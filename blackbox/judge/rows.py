@@ -10,17 +10,17 @@ from blackbox.judge.events import place
 from blackbox.records import Record, micros, rfc3339
 
 
-def may_be_billed(check: Check, r: Record) -> bool:
+def may_be_billed(check: Check, name: str, r: Record) -> bool:
     """Whether a recovered cell has an event of that sandbox that was moved out of that window, which ended before the recovery."""
     start, later = micros(r["for_window_start"]), micros(r["window_start"])
     return any(
         start + check.width < op["t"] * 1e6
         and start <= e["rt"] < start + check.width
         and later <= e["t"] < later + check.width
-        for c in check.cells
+        for c, stream in zip(check.cells, check.streams_of(name))
         for op in c.files["ops"]
         if op["k"] == "recovered"
-        for e in c.stream
+        for e in stream
         if "rt" in e and (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
     )
 
@@ -43,14 +43,15 @@ def judge_rows(check: Check) -> None:
     def entry_for(e: Record) -> tuple[int, str, str]:
         return e["t"] // check.width * check.width, e["tenant"], e.get("sandbox", "")
 
-    expected: dict[tuple[int, str], list[Any]] = collections.defaultdict(lambda: [0, collections.Counter()])
-    for e in (e for c in check.cells for e in c.stream):
-        row = expected[e["t"] // check.width * check.width, e["tenant"]]
-        row[0] += 1
-        row[1].update(
-            {k: int(v) for k, v in e.get("values", {}).items() if k not in ("vcpu_milli", "memory_mib", "lease_ms")}
-        )
     for name, got in check.rows.items():
+        events_due = check.events_of(name)
+        expected: dict[tuple[int, str], list[Any]] = collections.defaultdict(lambda: [0, collections.Counter()])
+        for e in events_due:
+            row = expected[e["t"] // check.width * check.width, e["tenant"]]
+            row[0] += 1
+            row[1].update(
+                {k: int(v) for k, v in e.get("values", {}).items() if k not in ("vcpu_milli", "memory_mib", "lease_ms")}
+            )
         for at in sorted(got.keys() | {k for k in expected if k[0] < check.ends[name]}):
             check.count["rows recomputed"] += 1
             row, (events, values) = got.get(at, [0, {}]), expected.get(at, [0, {}])
@@ -60,15 +61,14 @@ def judge_rows(check: Check) -> None:
                 )
         for r in check.printed(name, "maybe_billed"):
             check.count["rows listed as maybe_billed"] += 1
-            if not may_be_billed(check, r):
+            if not may_be_billed(check, name, r):
                 check.bad["rows: maybe_billed with no such event"].append((name, r))
         listed = {(micros(r["window_start"]), r["tenant"], r["sandbox"]) for r in check.printed(name, "guessed")}
-        for entry in listed - {entry_for(e) for c in check.cells for e in c.stream if e.get("guessed")}:
+        for entry in listed - {entry_for(e) for e in events_due if e.get("guessed")}:
             check.bad["rows: guessed with no such event"].append((name, entry))
         for e in (
             e
-            for c in check.cells
-            for e in c.stream
+            for e in events_due
             if e.get("guessed") and e["t"] < check.ends[name] and entry_for(e) not in listed
         ):
             check.bad["rows: a guessed event is not listed on the bill"].append((name, e))
@@ -83,7 +83,7 @@ def judge_rows(check: Check) -> None:
                 check.bad["rows: unwatched, though every stop came in time"].append((name, r))
     names = sorted(check.rows)
     doubted = check.doubted = {r["tenant"] for name in names for r in check.printed(name, "unresolved")}
-    for a, b in zip(names, names[1:]):
+    for a, b in check.must_agree(names):
         for at in sorted(check.rows[a].keys() | check.rows[b].keys()):
             if at[0] < min(check.ends[a], check.ends[b]) and at[1] not in doubted:
                 check.count["rows compared between billers"] += 1

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from blackbox.judge.check import Check
 from blackbox.judge.lines import Amount, amounts, differences
+from blackbox.records import Record
 from blackbox.rules.charges import Usage, usage
 from blackbox.rules.stays import Event
 
@@ -25,21 +26,27 @@ def entries(tenant: str, events: list[Event], width: int, end: int) -> Iterator[
         before = known
 
 
-def judge_by_rules(check: Check) -> None:
-    """A tenant is left out if it has a tracker's events, which are held to what really ran, or is listed as unresolved."""
-    landed = [(c.number, e, c.levels.get(i, 3)) for c in check.cells for i, e in enumerate(c.stream)]
-    left_out = check.doubted | {e["tenant"] for _, e, _ in landed if "boot" in e}
+def amounts_due(check: Check, streams: list[list[Record]], left_out: set[str]) -> collections.Counter[Amount]:
     names = collections.defaultdict(list)
-    for cell, e, level in landed:
-        if e["tenant"] not in left_out:
-            names[e["tenant"], e.get("sandbox", "")].append(Event(cell, e, level))
+    for c, stream in zip(check.cells, streams):
+        for i, e in enumerate(stream):
+            if e["tenant"] not in left_out:
+                names[e["tenant"], e.get("sandbox", "")].append(Event(c.number, e, c.levels.get(i, 3)))
     due: collections.Counter[Amount] = collections.Counter()
     for (tenant, _), events in names.items():
         for at, amount in entries(tenant, events, check.width, max(check.ends.values())):
             due[at] += amount
     check.count["rules sandboxes billed again"] = len(names)
+    return due
+
+
+def judge_by_rules(check: Check) -> None:
+    """A tenant is left out if it has a tracker's events, which are held to what really ran, or is listed as unresolved."""
+    left_out = check.doubted | {e["tenant"] for c in check.cells for e in c.stream if "boot" in e}
     check.count["rules tenants left out"] = len(left_out)
+    by_waiting = amounts_due(check, [c.stream for c in check.cells], left_out)
     for name in check.billers:
+        due = amounts_due(check, check.streams[name], left_out) if name in check.streams else by_waiting
         billed = amounts(check.printed(name, "line") + check.printed(name, "adjustment line"), True)
         billed_here = {at: amount for at, amount in billed.items() if at[0] not in left_out}
         due_here = {at: amount for at, amount in due.items() if at[1] < check.ends[name]}

@@ -12,6 +12,7 @@ from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
 from blackbox.judge.closing import judge_closing
 from blackbox.judge.consumers import judge_consumers
+from blackbox.judge.cutoff import judge_cutoff, place_events
 from blackbox.judge.forgetting import judge_forgetting
 from blackbox.judge.landing import drops, landing, overlap
 from blackbox.judge.lines import bill_lines
@@ -48,6 +49,7 @@ LINES = {
     "rules": "each line of a row or adjustment is what the billing rules give",
     "P9": "each tenant's bills add up to what really ran",
     "cleanup": "the same, where a migrated sandbox stopped before its old host's reap",
+    "cutoff": "a window lacks only what it says, and totals equal waiting",
     "P10": "tenants' watermarks and grants",
     "search": "filtered reads, exports and lists equal the log",
     "archive": "the archive equals the log",
@@ -79,6 +81,7 @@ TIME_LIMITS = (
     "P10 grants moved an event of a healthy host",
     "P11 a healthy host was dropped",
     "P11 a silent host held the watermark too long",
+    "cutoff: a healthy host was passed",
     "joined: a host took too long",
     "pace",
     "spares: it took too long",
@@ -126,6 +129,7 @@ def judge(run: Run, without: Collection[str] = ()) -> Check:
 def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
     check = Check(cells, without)
     for name in check.billers:
+        place_events(check, name)
         judge_closing(check, name, check.printed(name, "window"), check.printed(name, "row"))
     if "rows" not in without:
         judge_rows(check)
@@ -135,6 +139,7 @@ def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
         judge_totals(check)
     if not {"rows", "P9", "lines"} & set(without):
         bill_lines(check)
+    judge_cutoff(check)
     standby(check)
     judge_counters(check)
     judge_joined(check)

@@ -91,11 +91,11 @@ class Fleet:
             self.join_hosts()
         url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
         billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers, history=a.history)
-        billers.change("flags", ["--by-tenant"] * a.grants)
+        billers.change("flags", self.closing_flags("pg"))
         billers.change("cells", a.cells - bool(billers.visit))
         self.on("pg", "up")
         self.until("pg", "close its first window", lambda: has_closed(billers))
-        self.add("lite", biller="biller-b", second=True)
+        self.add("lite", biller="biller-b", second=True).change("flags", self.closing_flags("lite"))
         self.origin, self.rng = time.time() + 4 * a.cells, random.Random(a.seed)
         self.end = self.origin + a.seconds
         for c in cells:
@@ -110,6 +110,11 @@ class Fleet:
             self.until("pg", "make its database", lambda: self.ask_biller("/readyz") == 200)
             self.on("consumer", "up")
         time.sleep(max(0, self.origin - time.time()))
+
+    def closing_flags(self, machine: str) -> list[str]:
+        if machine in self.args.cutoff.split(","):
+            return ["--close-at=cutoff"]
+        return ["--by-tenant"] * (self.args.grants and machine == "pg")
 
     def ask_biller(self, path: str) -> int:
         n = self.nodes["pg"]

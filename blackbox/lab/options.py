@@ -30,6 +30,7 @@ def parser() -> argparse.ArgumentParser:
         action="store_true",
         help="agents run with --grants, and the billers of PostgreSQL with --by-tenant, at most starts",
     )
+    p.add_argument("--cutoff", default="", help="the billers that close at the cutoff: pg, lite or pg,lite")
     p.add_argument("--local-ids", action="store_true", help="agents run with --local-ids at about half of their starts")
     p.add_argument(
         "--store-bytes", help="the replicas' --max-bytes, which sets the size of a segment; 16MiB with --retain"

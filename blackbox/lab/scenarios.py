@@ -167,7 +167,8 @@ def recover(fleet: Fleet) -> None:
         time.sleep(6)
     probes = Recovery(fleet)
     probes.recover("recovering a cell that serves", ahead=-1)
-    with lane.cut_from_store("c0" + fleet.rng.choice(["h2", "h3", "h4"])):
+    away, left = "c0" + fleet.rng.choice(["h2", "h3", "h4"]), time.time()
+    with lane.cut_from_store(away):
         time.sleep(fleet.rng.uniform(0, 6))
         with fleet.net.cut(
             pair for other in others + fleet.hosts + ["c0arc"] for pair in ((survivor, other), (other, survivor))
@@ -219,7 +220,8 @@ def recover(fleet: Fleet) -> None:
 
         step("--watermark", rfc3339(int((stopped + fleet.rng.choice([0, 5])) * 1e6)))
         probes.recover("recovering to a future time", ahead=3600)
-        step("--bills", fleet.nodes["pg"].db)
+        step("--bills", fleet.nodes["lite" if fleet.args.cutoff == "lite" else "pg"].db)  # which has closed the most
+    note(fleet.nodes[away], "away", t0=left)
     time.sleep(5)
     step("--confirm")
     note(n, "recovered", w=seen)
@@ -235,6 +237,7 @@ def losses(fleet: Fleet) -> None:
     for host, wiped in (("h2", True), ("h3", False)):
         name = "c0" + host
         time.sleep(5)
+        left = time.time()
         with fleet.net.cut((name, replica) for replica in fleet.members[0]):
             time.sleep(3)
             fleet.on(name, "kill")
@@ -244,3 +247,4 @@ def losses(fleet: Fleet) -> None:
         fleet.on(name, "op", "host", "declare-lost", host, "--epoch", "1", "--reason", "test", "--yes")
         time.sleep(3)
         fleet.on(name, "up", "")
+        note(fleet.nodes[name], "away", t0=left)

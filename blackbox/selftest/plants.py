@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from blackbox.records import Run, rfc3339
 from blackbox.selftest import spoil_consumers as consumers
+from blackbox.selftest import spoil_cutoff as cutoff
 from blackbox.selftest import spoil_probes as probes
 from blackbox.selftest.spoil import (
     adjusted,
@@ -643,3 +644,4 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ("daemons", "--history forgets nothing", "history: nothing was forgotten", never_forgets),
 ]
 PLANTS += [probes.plant(*wrong) for wrong in probes.WRONG]
+PLANTS += [("cutoff", *plant) for plant in cutoff.PLANTS]
