@@ -25,7 +25,7 @@ var bugs = []bug{
 	{"lines: a late change leaves renews their dimensions", "biller/billing/rules/stays.go", "given.Sets, given.Given = Sets{}, given.Given&^SetBits", ""},
 	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
 	{"lines: a checkpoint leaves out the ledger", "biller/billing/save.go", "b.totals.ledger.IsEmpty()", "true"},
-	{"lines: a checkpoint keeps prepaid time", "biller/billing/save.go", "b.AsOf, b.AsOf)", "b.AsOf, max(b.AsOf, b.totals.paidThrough))"},
+	{"lines: a checkpoint keeps prepaid time", "biller/billing/save.go", "b.unfinished(), b.AsOf, b.AsOf)", "b.unfinished(), b.AsOf, max(b.AsOf, b.totals.paidThrough))"},
 	{"lines: a stopped sandbox keeps its rate", "biller/billing/prepay.go", "w.rateClerk.Add(&w.book.rates, rates.Of(sb.Tenant, &sb.Terms, -1))", ""},
 	{"lines: stowed sandboxes keep their rates", "biller/billing/state/stow.go", "st.HasStowed.Store(true)", ""},
 	{"lines: a prepaid lease never runs out", "biller/billing/advance.go", "!p.Prepaid() || p.Settled() <= w.End", "!p.Prepaid()"},
