@@ -15,7 +15,7 @@ Two things undid the gain, and each has a planted bug:
 | 2,000 hosts on five shared cores | 110 and 190 ms |
 | `big-cell` on 13 machines | 140 ms |
 
-**The news itself is slow in a large cell.** Linux frees a killed process's memory, and then closes its descriptors from the highest down, so the port closes last. With 1 GiB and 15,000 connections, the first closed after 0.2 s and the last after 0.4 s, which is the usual timeout. Copies of the port and of the replicas' connections at high descriptors would gain up to 0.2 s, and were not built. On five shared cores, 2,000 hosts' reconnections hid the gain altogether: the slowest close took 0.8 s before, and 1.1 and 1.6 s after.
+**The news itself is slow in a large cell.** Linux frees a killed process's memory, and then closes its descriptors from the highest down, so the port closes last. With 1 GiB and 15,000 connections, the first closed after 0.2 s and the last after 0.4 s, which is the usual timeout. Copies of the port and of the replicas' connections at high descriptors would gain up to 0.2 s, and were not built. On five shared cores, 2,000 hosts' reconnections hid the gain altogether: the slowest close took 0.8 s before, and 1.1 and 1.6 s after. That loss did not repeat on four shared cores under TLS, with three kills in each run. The slowest closes of 800 hosts took 1.4 and 0.9 s before, and 1.2 and 0.9 s after. Those of 2,000, which overload the cores, took 10 and 7.9 s before, and 7.7 and 3.0 s after.
 
 **A leader that stops** now hands over to the follower with the most hosts' connections, if that is level. In a rolling restart the other has just come back, and each host would need a handshake.
 
