@@ -1011,5 +1011,6 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3702](bug-3702-a-crawl-began-with-a-replica-down.md) | checks | closed | a crawl began while a replica was down | `TestCutoffSparesHealthyHosts` |
 | [3720](bug-3720-a-lack-of-descriptors-closed-every-connection.md) | access | closed | a lack of descriptors closed every connection | `TestBug3720OnlyAChangedDirectoryNeedsADescriptor` |
 | [3740](bug-3740-a-join-with-bills-decoded-every-sheet.md) | biller | closed | a join with view `bills` decoded every sheet | `TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets` |
+| [3741](bug-3741-a-thawed-biller-leaves-staged-pages.md) | biller | **open** | a biller that was frozen can leave staged pages for good |  |
 | [3760](bug-3760-a-renewed-biller-kept-its-old-role.md) | store | closed | a renewed biller kept its old role | `TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused` |
 | [3761](bug-3761-a-containers-new-boot-cuts-dated-time.md) | agent | **open** | a container's new boot cuts dated time | `TestBug3761AContainersNewBootCutsNoDatedTime` |
