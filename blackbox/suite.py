@@ -58,4 +58,5 @@ SCENARIOS = [
     Scenario("cutoff-losses", "losses", 45, "--lines --cutoff pg"),
     Scenario("cutoff-recover", "recover", 65, "--cells 1 --lines --cutoff pg --lanes host"),
     Scenario("cutoff-recover-second", "recover", 65, "--cells 1 --lines --cutoff lite --lanes host"),
+    Scenario("cutoff-drops", "random", 50, "--cells 1 --lines --landed --cutoff pg,lite --lanes spot,biller"),
 ]

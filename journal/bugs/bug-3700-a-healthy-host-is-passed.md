@@ -8,4 +8,6 @@
 
 **Why it stays open.** The fix is for a host to try two replicas at once, which changes how every host connects. With that, the test can also drop its excuse for a host that two replicas leave unanswered.
 
+**What the test's excuses hide.** Without that excuse, 1 of 100 seeds fails. Without the one for links that lose a fifth of their packets, 10 more of 500 do. With a loss of 5% on every link and no other fault, none of 40 passed a healthy host.
+
 **To reproduce.** `go test ./internal/testing/dst -run TestCutoffSparesHealthyHosts -seeds 1 -first 402 -story`. Any change of timing can move that seed, so no test pins it.
