@@ -108,7 +108,7 @@ func (d *Dialect) Since6() string {
 	if !d.hasPages {
 		return both
 	}
-	return both + "; " + pagesTable + "; " + vacuumPages + ";" + d.pagedViews()
+	return both + "; " + pagesTable + ";" + d.pagedViews()
 }
 
 // ShareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.

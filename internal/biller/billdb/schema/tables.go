@@ -161,6 +161,3 @@ const pagesTable = `CREATE TABLE bill_pages (
 	PRIMARY KEY (window_start, batch, sheet, page));
 ALTER TABLE bill_pages ALTER data SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160);
 INSERT INTO row_counts (name) VALUES ('bill_pages')`
-
-// vacuumPages lets PostgreSQL reclaim deleted pages at full speed. By default it reclaims fewer than a large biller with short windows writes.
-const vacuumPages = "ALTER TABLE pages SET (autovacuum_vacuum_cost_delay = 0, toast.autovacuum_vacuum_cost_delay = 0)"
