@@ -44,3 +44,74 @@ At `45c0d606`. Times count from the window's true end, and are of the steady win
 - Both billers were behind for reasons of their own. `big-cell`'s still read 6 s behind half a minute after three hosts had come back. `big-bill`'s waited for a whole checkpoint at each close.
 
 **What follows.** No machine was full, and no disk. So the biller's close, which is serial, comes first. Then the 0.7 s between nine tenths of the bounds and the watermark, which is queueing at the leader and the hosts' holds.
+
+## With the new biller and the cutoff
+
+At `48585944`, under the cutoff, for about three minutes each, with the faults brought forward. Two things differ from the first table besides the code. Each machine's memory was touched beforehand, since a first touch ran at only 300 MB/s. And the biller had the machine that a short test found quickest.
+
+| | `big-cell` | `big-bill` |
+| --- | --- | --- |
+| **The close; the limit** | **1.5 s; 0.5** | **3.1 s; 0.7** |
+| Holds are over: half of the hosts, 90%, the last | 0, 101, 393 ms | 112, 242, 345 ms |
+| Bounds are sent | 310, 370, 453 ms | 259, 344, 383 ms |
+| Hosts hear that they are committed | 684, 808, 1,381 ms | 372, 556, 702 ms |
+| The biller has read the watermark | 888 ms | 457 ms |
+| The bill is committed | 1,536 ms | 3,130 ms |
+| An event lands: typical, slowest 1% | 228, 1,548 ms | 172, 330 ms |
+| Replicas until the watermark: computing, kernel, stolen, idle | 24, 22, 11, 43%; disks 10% busy | 15, 13, 10, 62%; disks 7% busy |
+| The biller's machine from then on | 59, 9, 1, 31%; disk 9% busy | 52, 20, 0, 28%; disk 10% busy |
+| The slowest steady close | 3.6 s, in the first window; then 1.9 | 4.3 s |
+| With the leader killed; frozen; cut off | 3.4; 4.9; 8.7 s | |
+| While hosts reboot; when 2,500 are destroyed | 1.5; 3.1 s | 25 s, just after the next row |
+| With the biller killed, and a standby | | 17 s |
+| CPU-s for a million events: replicas; biller | 8.2; 2.4 | 5.8; 1.8 |
+| Memory: a replica; the biller | 1.4; 3.2 GiB | 1.5; 7.2 GiB |
+| Verdict | Every promise was kept for 167 million events, and no healthy host was passed. | The same, for 360 million. |
+
+**Why the last were last.** The last host to send now mostly has one of the slowest clocks, so that tail is at its limit. The exception, in `big-bill`'s slowest close, was on a machine that lost a fifth of its time.
+
+**What stands in the way.**
+
+- `big-cell` takes 0.3 to 0.4 s from the last bound to the watermark. A replica sends up to 140 MB/s, which is about what these machines can. In another run that gap fell from 0.6 s to 0.1 once a sixth of the hosts had been destroyed. Hosts that number their sandboxes would cut the bytes to a third.
+- `big-bill`'s close is two steps in series: 1.1 s for the last slice and its lines, then 1.3 to 1.7 s for the commit. The next window's events and its transcript take cores meanwhile.
+- A close still falls back to waiting for the whole state, after a takeover or when the transcript is behind. That takes 11 to 40 s.
+
+## The whole `big-bill` fails
+
+It ran twice for its six minutes, on one further set of machines, at `6883ddfa` and just after. Both runs filled the database's 24 GB disk within five minutes ([bug 3660](bugs/bug-3660-transcripts-fill-the-database.md)), so neither has a verdict.
+
+| Run | The closes until then, s |
+| --- | --- |
+| Seed 82009 | 11, 27, 43, 15, 7.4, 3.7; 4.0 with the biller killed; 4.1 |
+| Seed 82010 | 18, after a takeover with no fault; 4.4, 4.9, 6.3, 13, 72; 77 with the biller killed |
+
+In the second, the biller's disk was 38 to 51% busy during closes, against 10% above. So these machines may have been slower. The commits in between were not ruled out, though the benchmark below has most of them.
+
+## Runs that showed faults
+
+| Commit | What it showed |
+| --- | --- |
+| `edb606d5`, `55666467` | One absent host stopped `big-cell` for good ([bug 3580](bugs/bug-3580-a-stall-overloaded-a-large-cell.md)). No smaller run had shown it. |
+| `6994ab6f` | `big-bill` closed in 16 to 29 s, with over half of the biller's cores idle and all its streams writing. Its transcript still had ids, and its memory was cold. |
+| `45c0d606`, `256a9722` | On a machine that lost 30% of its time, the old biller and the new both fell over a minute behind `big-cell`. |
+
+## On one quiet machine
+
+Each pair ran alternately, three times, on 32 cores. Its host was busy during the first three runs of the second table, which lost 240 to 650 CPU-seconds each.
+
+| `BenchmarkFleet/three-distant`, ten million sandboxes on 8 cores | Before, `e1f3aec0` | `5eab4b55` |
+| --- | --- | --- |
+| The slowest close after the watermark, s | 49.1, 3.3, 28.5 | 3.4, 2.5, 2.1 |
+| Cores | 4.8, 4.9, 4.4 | 3.8, 3.3, 3.0 |
+| Peak memory, MiB | 8,983, 9,107, 8,705 | 6,237, 6,197, 6,147 |
+
+| `peak` for 20 s; `quarter-bill` for 61 s, with no grants | 0.5.0 | `9ab71ade` |
+| --- | --- | --- |
+| `peak`: slowest close, ms | 457, 459, 440 | 1,983, 430, 426 |
+| `peak`: landing p99, ms | 279, 283, 270 | 1,548, 279, 279 |
+| `peak`: replicas' CPU-s for a million events | 12.9, 13.4, 11.3 | 13.3, 9.7, 9.7 |
+| `quarter-bill`: slowest close, s | 17.8, 9.6, 1.07 | 1.52, 1.25, 1.23 |
+| `quarter-bill`: the biller's CPU-s for a million events | 5.3, 3.9, 3.4 | 3.6, 2.6, 2.5 |
+| `quarter-bill`: the biller's memory, MiB | 4,343, 3,515, 3,404 | 2,953, 2,878, 2,736 |
+
+So on a quiet machine `quarter-bill` closes no sooner than before: the medians of the last pair were 1.07 and 1.04 s.

@@ -1005,6 +1005,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | **open** | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |
 | [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | closed | a further size of 0 passed for a resize | `TestP9WorkedExamples` |
 | [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |
+| [3660](bug-3660-transcripts-fill-the-database.md) | biller | **open** | transcripts fill the billing database |  |
 | [3680](bug-3680-a-marker-with-many-passed-hosts-was-too-large.md) | delivery | closed | a marker with many passed hosts was too large | `TestAMarkerWithManyPassedHostsFitsAndCountsThemAll` |
 | [3700](bug-3700-a-healthy-host-is-passed.md) | store | **open** | the cutoff passes a healthy host that meets a dead replica | `TestCutoffSparesHealthyHosts` |
 | [3701](bug-3701-a-false-warning-at-a-change-of-close-at.md) | biller | closed | a change of `--close-at` was logged as a fault | `TestTheCutoffEndsAStallAndAnotherDatabaseGivesTheSameRows` |
