@@ -17,7 +17,7 @@ from blackbox.build import build, build_released
 from blackbox.judge.verdict import NO_VERDICT
 from blackbox.lab.services import POSTGRES
 from blackbox.selftest.plants import PLANTS
-from blackbox.suite import COMMON_OPTIONS, SCENARIOS, Scenario
+from blackbox.suite import SCENARIOS, Scenario
 
 CORES_EACH, PORTS_EACH = 6, 100
 
@@ -30,7 +30,9 @@ def step(module: str, *args: object, output: pathlib.Path, nice: int = 0) -> boo
 
 
 def record(scenario: Scenario, seed: int, out: pathlib.Path, ports: queue.Queue[int]) -> bool:
-    options = [*COMMON_OPTIONS, *scenario.options.split(), f"--seconds={scenario.seconds}", f"--seed={seed}"]
+    options = ["--local-ids", *scenario.options.split(), f"--seconds={scenario.seconds}", f"--seed={seed}"]
+    if scenario.grants:
+        options.append("--grants")
     if scenario.from_release:
         options.append(f"--released={out}/released")
     port = ports.get()

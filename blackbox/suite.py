@@ -10,9 +10,9 @@ class Scenario:
     seconds: int  # of load
     options: str  # of `python3 -m blackbox.lab`
     from_release: bool = False  # whether it begins on release 0.5.0
+    grants: bool = True  # with them and windows this short, hosts send hardly any numbered blocks
 
 
-COMMON_OPTIONS = ["--grants", "--local-ids"]
 # A scenario's seed is the first seed plus its index, so add new ones at the end.
 SCENARIOS = [
     Scenario("calm", "calm", 50, "--store-bytes 64MiB"),
@@ -32,12 +32,12 @@ SCENARIOS = [
     Scenario("standby", "random", 150, "--lines --late --lanes standby,host --only kill,restart,pause"),
     Scenario("spares", "random", 170, "--relay --lines --store-bytes 64MiB --lanes spare"),
     Scenario("lazy", "random", 130, "--relay --lines --landed --cells 1 --crowd 200 --lanes spot,host"),
-    Scenario("packed", "random", 150, "--lines --store-bytes 64MiB --lanes replica,damage,archive --only replica"),
+    Scenario("indexed", "random", 150, "--lines --store-bytes 64MiB --lanes replica,damage,archive --only replica"),
     Scenario("consumers", "random", 120, "--lines --late --consumers --lanes failover,delivery"),
     Scenario("consumers-storm", "random", 120, "--relay --lines --consumers --lanes failover,delivery,replica,host"),
     Scenario("joined", "random", 140, "--relay --lines --cells 1 --lanes join,replica"),
     Scenario("trackers", "random", 110, "--lines --trackers --lanes host,replica --only kill,restart,pause,cut_off"),
-    Scenario("copies", "random", 150, "--relay --lines --copies --store-bytes 32MiB --lanes replica,disk"),
+    Scenario("copies", "random", 150, "--relay --lines --store-bytes 32MiB --lanes replica,disk"),
     Scenario("flood", "random", 110, "--relay --cells 1 --lanes flood"),
     Scenario(
         "daemons",
@@ -59,4 +59,16 @@ SCENARIOS = [
     Scenario("cutoff-recover", "recover", 65, "--cells 1 --lines --cutoff pg --lanes host"),
     Scenario("cutoff-recover-second", "recover", 65, "--cells 1 --lines --cutoff lite --lanes host"),
     Scenario("cutoff-drops", "random", 50, "--cells 1 --lines --landed --cutoff pg,lite --lanes spot,biller"),
+    Scenario(
+        "numbered",
+        "random",
+        150,
+        "--relay --cells 1 --lines --late --lanes replica,disk,host,biller,archive,copy,damage",
+        grants=False,
+    ),
+    Scenario("numbered-recover", "recover", 100, "--relay --cells 1 --lines", grants=False),
+    Scenario("numbered-recover-archive", "recover", 100, "--cells 1 --lines --cutoff pg --from-archive", grants=False),
+    Scenario("adjust", "random", 80, "--lines --late --lanes adjust,biller,host --only kill,kill_both,pause,commit_kill"),
+    Scenario("adjust-cutoff", "random", 80, "--lines --cutoff pg --lanes adjust,standby,host", grants=False),
+    Scenario("adjust-recover", "recover", 90, "--cells 1 --lines --lanes adjust,failover"),
 ]

@@ -281,6 +281,19 @@ paths:
     parameters: &trackerToken
       - {name: token, in: path, required: true, schema: {type: string, pattern: "^[!-~]{1,128}$"}, description: "Random, and made once by each daemon process."}
       - {name: name, in: query, schema: {type: string, maxLength: 64}, description: "Lets trackers share the agent. Each name has its own sandboxes."}
+    get:
+      tags: [agent]
+      operationId: showTracker
+      summary: Ask whether this tracker is the last of its name that was started on this journal.
+      parameters:
+        - {name: ran_at, in: query, required: true, schema: {type: string, format: date-time}, description: "When the tracker's daemon last saved its state. The answer is no if the journal has been restored or copied since."}
+      responses:
+        "200":
+          description: The answer outlasts the agent's restarts.
+          content:
+            application/json:
+              schema: {type: object, required: [latest], properties: {latest: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
     put:
       tags: [agent]
       operationId: startTracker
@@ -500,6 +513,34 @@ paths:
           description: What the cell knew before the request, as Go's cell.Testimony.
           content: {application/json: {schema: {type: object, required: [level, databases, readers]}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/amendments:
+    get:
+      tags: [store]
+      operationId: listAmendments
+      summary: The cell's amendments, in the order of their commits, about a mebibyte at a time.
+      parameters:
+        - {name: after, in: query, description: How many to leave out., schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The next ones. Only a recovery, which changes `life`, can take any away.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [amendments, total, life]
+                properties: {amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}, total: {type: integer}, life: {type: string}, lost_before: {type: string, format: date-time, description: "After a recovery, the cell may lack amendments whose rows had closed by then."}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [store]
+      operationId: amend
+      summary: Commit an amendment, as an operator. `plimsoll adjust` works it out, and chooses the cell.
+      description: An id counts once. With `due`, it restores an amendment that a billing database has.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}}
+      responses:
+        "200":
+          description: The amendment as the cell keeps it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cell/upgrade:
     post:
       tags: [store]
@@ -628,6 +669,7 @@ paths:
         - {name: cursor, in: query, description: "That of the last page. Without it, the first row.", schema: {type: string}}
         - {name: limit, in: query, description: "The most rows, and the most windows. More than 50,000 counts as that.", schema: {type: integer, minimum: 1, default: 10000}}
         - {name: wait, in: query, description: "How long to wait for a row or a window, up to 5m.", schema: {$ref: "#/components/schemas/Duration"}}
+        - {name: adjustments, in: query, description: Adds each row's `adjustments`., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: After a database failover, rows may repeat under their ids. 410 `cursor_diverged` says that rows before the cursor may have changed.
@@ -642,13 +684,47 @@ paths:
         - {name: tenant, in: query, required: true, schema: {type: string}}
         - {name: from, in: query, description: "The end of a window. Without it, the range begins at `closed_through`.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: "The end of a window. Without it, the range ends at `as_of`.", schema: {$ref: "#/components/schemas/Time"}}
-        - {name: by, in: query, description: "Adds `windows`, or a page of `sandboxes`.", schema: {type: string, enum: [window, sandbox]}}
+        - {name: by, in: query, description: "Adds `windows`, `days`, or a page of `sandboxes`.", schema: {type: string, enum: [window, day, sandbox]}}
+        - {name: period, in: query, description: "A month such as `2027-01`, or a day, in place of `from` and `to`.", schema: {type: string}}
+        - {name: tz, in: query, description: "The time zone of the period and the days, such as `Europe/Berlin`. The default is UTC.", schema: {type: string}}
+        - {name: group_by, in: query, description: "The dimensions that the lines keep, with commas between their names.", schema: {type: string}}
         - {name: cursor, in: query, description: That of the last page of sandboxes., schema: {type: string}}
         - {name: limit, in: query, description: "The most sandboxes. More than 10,000 counts as that.", schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: "`closed` is final and `open` is an estimate. They meet exactly at `closed_through`."
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/usage/tenants:
+    get:
+      tags: [biller]
+      operationId: getTenantsUsage
+      summary: List the tenants whose usage so far is at least some amount.
+      parameters:
+        - {name: from, in: query, required: true, description: The end of a window., schema: {$ref: "#/components/schemas/Time"}}
+        - name: min
+          in: query
+          required: true
+          description: "`AMOUNT:N`, where the amount is `running_us`, `vcpu_milli_us`, `memory_mib_us`, `values.NAME` or `sizes_us.NAME`."
+          schema: {type: string}
+        - {name: cursor, in: query, description: That of the last page., schema: {type: string}}
+      responses:
+        "200":
+          description: Each tenant's closed and open usage together, in no useful order. Any page may be short or empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tenants]
+                properties:
+                  tenants:
+                    type: array
+                    items:
+                      allOf:
+                        - {$ref: "#/components/schemas/Amounts"}
+                        - {type: object, required: [tenant, as_of], properties: {tenant: {type: string}, as_of: {$ref: "#/components/schemas/Time"}}}
+                  cursor: {type: string, description: Asks for the next page. The last page has none.}
+                  left_out_before: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
@@ -859,6 +935,7 @@ components:
           seconds_left: {type: number}
           remedy: {type: string}
           passed: {type: boolean, description: The cutoff has gone on without it.}
+          labels: {$ref: "#/components/schemas/Labels"}
           tenants:
             type: object
             description: In /v1/holders, the tenants that wait for a producer that is not healthy and holds only some.
@@ -903,6 +980,37 @@ components:
       allOf:
         - {$ref: "#/components/schemas/Amounts"}
         - {type: object, required: [dimensions], properties: {dimensions: {type: object, additionalProperties: {type: string}}}}
+    Amendment:
+      description: A void if it has `void`, an undo if it has `undoes`, and otherwise a credit. The row of the window that has `due` includes its changes.
+      type: object
+      required: [id, tenant, reason]
+      properties:
+        id: {type: string}
+        tenant: {type: string}
+        reason: {type: string}
+        by: {type: string, description: "Under TLS, the name in the operator's certificate."}
+        due: {$ref: "#/components/schemas/Time"}
+        undoes: {type: string, description: The cell works out an undo's changes.}
+        void:
+          type: object
+          description: "`seen` is how far the tenant's windows were closed when it was worked out."
+          required: [sandbox, from, to, seen]
+          properties:
+            sandbox: {type: string}
+            from: {$ref: "#/components/schemas/Time"}
+            to: {$ref: "#/components/schemas/Time"}
+            seen: {$ref: "#/components/schemas/Time"}
+            time_only: {type: boolean}
+        changes:
+          type: array
+          items:
+            type: object
+            description: The lines are added to each of so many consecutive windows.
+            required: [for_window_start, windows, lines]
+            properties:
+              for_window_start: {$ref: "#/components/schemas/Time"}
+              windows: {type: integer, minimum: 1}
+              lines: {type: array, items: {$ref: "#/components/schemas/BillLine"}}
     BillRow:
       description: One part of a tenant's row. Its amounts are the sum of its own lines.
       allOf:
@@ -918,6 +1026,15 @@ components:
             parts: {type: integer, minimum: 1}
             events: {type: integer, format: int64, description: Part 0 counts them all.}
             lines: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/BillLine"}}
+            adjustments:
+              type: array
+              description: If asked for, the corrections to earlier windows that the tenant's row includes. Part 0 has them all.
+              items:
+                type: object
+                required: [for_window_start, lines]
+                properties:
+                  for_window_start: {$ref: "#/components/schemas/Time"}
+                  lines: {type: array, items: {$ref: "#/components/schemas/BillLine"}}
     UsageTotal:
       allOf:
         - {$ref: "#/components/schemas/Amounts"}
@@ -968,6 +1085,18 @@ components:
                   window_end: {$ref: "#/components/schemas/Time"}
                   closed: {type: boolean}
                   events: {type: integer, format: int64}
+        days:
+          type: array
+          items:
+            type: object
+            required: [day, start, end, closed, total]
+            properties:
+              day: {type: string, format: date}
+              start: {$ref: "#/components/schemas/Time", description: "The day's, or `from` if that is later."}
+              end: {$ref: "#/components/schemas/Time", description: "The day's, or `to` if that is earlier."}
+              closed: {type: boolean, description: All its windows are closed.}
+              total: {$ref: "#/components/schemas/UsageTotal"}
+        meters_omitted: {type: string, description: Why this page's sandboxes lack their meters.}
         sandboxes:
           type: array
           items:
@@ -1062,6 +1191,7 @@ components:
         said_at: {$ref: "#/components/schemas/Time"}
         running: {type: boolean, description: "In the list: it has registered in the last 10 s."}
         pins_retention: {type: boolean, description: "In the list: entries are kept only because it is behind."}
+    MachineLabels: {type: object, additionalProperties: {type: string}, description: "What the epoch's agent last gave as `--label`, until the epoch leaves."}
     Host:
       type: object
       required: [host, epoch, state, landed_seq, bound, connected]
@@ -1075,6 +1205,7 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         cause: {$ref: "#/components/schemas/Cause"}
         host_up: {type: boolean, description: "An agent of the host is in touch, under any epoch, even if it is turned away."}
+        labels: {$ref: "#/components/schemas/MachineLabels"}
         agent_version: {type: string, description: The release that a connected host runs.}
         journal: {type: string, description: "A digest of the id under which its journal enrolled. Only when one host is asked for, and until it has left."}
         branch_of: {type: integer, description: The epoch from which its journal went on.}
@@ -1102,8 +1233,9 @@ components:
         sizes: {type: object, maxProperties: 8, additionalProperties: {type: integer, format: int64, minimum: 0}}
         dimensions: {type: object, maxProperties: 8, additionalProperties: {type: string}}
         meters: {$ref: "#/components/schemas/Values"}
-        labels: {$ref: "#/components/schemas/Labels"}
+        labels: {$ref: "#/components/schemas/MachineLabels"}
         id: {type: string, maxLength: 128, description: "Unique among all the changes that the sandbox's name ever has. A change with `meters` needs it, and `dimensions`."}
+        id_since: {type: string, format: date-time, description: "Another change, of any time from here on, may have had the `id`. This one gets `id_conflict` unless the journal has every id since then, and the `id` is not among them."}
         uptime:
           type: object
           description: The kernel's boot id and boot-time clock, read together with `at`.

@@ -25,6 +25,8 @@ type Hints struct {
 	Former []FormerID
 	// MustRepeat refuses the event unless it is a duplicate.
 	MustRepeat bool
+	// IDSince says that another event, of any time from here on, may have had the id. The event is refused if such an id may be forgotten.
+	IDSince Time
 	// MustBeLast is for a take or stop that has an id made of its step and time. If a stop or take of the same time has undone
 	// the event with that id, this one may well be new. It is then saved if that id is a former one, and otherwise refused.
 	MustBeLast bool
@@ -34,6 +36,9 @@ type Hints struct {
 	WasInTime bool
 	// WithPrevious makes the event a duplicate if the event before it in the append is a duplicate. The event must have no id.
 	WithPrevious bool
+	// MarksPrevious is for an event with no id that only carries the mark Guessed. It is saved only if the event before it has
+	// matched a former id whose Reading the journal no longer has. That event may then be another, equal meter.
+	MarksPrevious bool
 }
 
 // FormerID is another id that an event may have been saved under.

@@ -25,3 +25,16 @@
 **A starved lane still fails.** With the machine's load near 250, four jobs failed on time limits and counts of elections, and each passed on three quiet cores. The lanes protect a test only from CI's other jobs.
 
 **The black-box job runs alone.** On three cores of its own it failed in one of three whole runs: its proxy stood still 20 times, and grants then moved events of a healthy host. It now runs last, on every core, with the same seed, load and rules. That adds about two minutes.
+
+**The shared lane's tail.** In a run of 688 s, `internal/biller/core` ran until 423 s, and every other job of its lane had ended by 300 s. Its tests run in series, so 14 cores waited for a few. It is now two jobs, with no more jobs at a time than before. `hosttest` and four other jobs also start earlier. A replay of that run's times in the new order ends the lanes at 512 to 524 s in place of 568, so the whole should take about 640 s. The goal of 600 s would need the black-box job beside the others, and its cores must not get busier.
+
+**The simulator's tests run three at a time.** Six at a time took 238 CPU-seconds, about 70% of their three cores on average. In repeats of all the process tests on cores that had two or three times CI's load, nine of eleven failures were the simulator's. Beside bugs 4220 and 4221, those were figures that a starved run misses: a close within 8 s, or 80% of rows on time. Their limits are unchanged. The job then took 192 s in place of 117, which adds about 8 s to the whole.
+
+**Failures under overload that are not fixed.** Each was seen once or twice, on cores with several times CI's load.
+
+| Test | What happened |
+| --- | --- |
+| `sim`, six tests | A figure missed its limit, or a fault came too late to have its effect. In `TestHostsDropOutOfTheirReturn` the watermark also stood for 15 s, and we do not know why. |
+| `sim`, on several machines | The machines chose different followers, so none was destroyed. With four copies of both such tests on three cores, no replica answered for a minute. |
+| `jointest`, 200 hosts | The cell fell a minute behind. The test passes on two cores. |
+| `kittest`, a story with faults | Amounts were exact, but 54 ms were listed as `unwatched`, after agents had taken over 5 s to start. Rule 13 lists a run whose stop comes that late, but eight runs with such delays did not repeat it. |

@@ -115,3 +115,49 @@ Each pair ran alternately, three times, on 32 cores. Its host was busy during th
 | `quarter-bill`: the biller's memory, MiB | 4,343, 3,515, 3,404 | 2,953, 2,878, 2,736 |
 
 So on a quiet machine `quarter-bill` closes no sooner than before: the medians of the last pair were 1.07 and 1.04 s.
+
+## With numbered blocks and abridged transcripts
+
+**The questions.** Does the whole `big-bill` now pass, within its disk, and how long do its closes take when the biller is killed? Do numbered blocks free `big-cell`'s links, and what then holds its close and its failovers? Neither fits one machine.
+
+Each ran twice for its six minutes, with memory touched beforehand. Their results are at the end of this section, and [later runs](2000-a-hundred-thousand-hosts.md) have replaced them in the manual. Times below are of the steady window with the median close.
+
+| | `big-cell`, 8 machines of hosts | `big-cell`, 12 | `big-bill`, 8 | `big-bill`, 10 |
+| --- | --- | --- | --- | --- |
+| Commit; seed | `18a6777e`; 93002 | `256f892e`; 93004 | `47c40e7a` with numbering on; 93001 | `f08e6c1c`; 93003 |
+| **The close; the limit** | **1.9 s; 0.5** | **1.6 s; 0.5** | **5.0 s; 0.7** | **7.4 s; 0.7** |
+| Bounds are sent: half, 90%, the last | 326, 410, 1,218 ms | 312, 378, 465 ms | 248, 339, 406 ms | 268, 347, 413 ms |
+| The window is sealed | 1,303 ms | 735 ms | 562 ms | 556 ms |
+| The biller has read that | 1,253 ms | 697 ms | 1,978 ms | 1,089 ms |
+| The bill is committed | 1,905 ms | 1,597 ms | 4,952 ms | 7,382 ms |
+| The first biller's machine, over all closes: computing, kernel, stolen, idle | 51, 7, 14, 28% | 44, 5, 29, 22% | 67, 13, 4, 16% | 49, 14, 23, 14% |
+| Hosts' machines: idle | 23 to 32% | 27 to 52% | 23 to 58% | 21 to 68% |
+| A replica sends at most | 41 MB/s | 37 MB/s | 45 MB/s | 46 MB/s |
+
+**The answers.** `big-bill` passes, and its database peaks at about 10 GB. The links are a third full. The store is no longer what holds a close.
+
+**Why the last were last.**
+
+- In the first `big-cell`, hosts' machines were three quarters busy, and the last bound nearly always came from one of them. Its close of 10.5 s fell while a profiler stopped every process to list its goroutines. With half as many machines again, the last bound came at 0.45 to 0.8 s.
+- After a failover, nine tenths of the hosts have landed by 1.8 to 2.7 s. The last take 3.1 to 6.3 s, [because of lost packets](1950-the-tail-of-a-failover.md).
+- In the second `big-bill`, a machine of hosts lost 39% of its time, and its holds made the first three closes 23 to 29 s. The others took 2.4 to 7.4 s, and 12.5 just after the takeover.
+
+**What stands in the way.**
+
+- **`big-bill` closes later than in its short run above**, at 3.1 s. The first run's biller read numbered blocks through their tables, at 0.5 µs an event. With [a memo by number](1700-hosts-number-their-sandboxes.md) a profile of the second showed 1.5 µs in all, though the report, which takes the costlier of the two billers, stayed at 2.3. The short run had no save of the state. Saves now come every three or four windows, and PostgreSQL's log suggests that they fell in the two latest closes.
+- The last slice takes 0.6 to 1.8 s, and staging the bill 0.9 to 2.9 s, in series, on cores that PostgreSQL shares.
+- `big-cell`'s biller takes 0.5 to 0.9 s after the watermark.
+- `big-cell`'s leader takes 2.1 cores and each follower 0.7, mostly for messages and not for events.
+
+| The results, in the first and second run | `big-cell` | `big-bill` |
+| --- | --- | --- |
+| A close with no failure: the median; the slowest | 1.9, 1.6; 10.5, 3.5 s | 5.0, 7.4; 7.7, 29 s |
+| With the leader killed; frozen; cut off | 5.0, 3.8; 4.1, 5.2; 5.8, 6.6 s | |
+| While hosts reboot | 8.1, 3.8 s | 6.9, 7.7 s |
+| With the biller killed | | 6.0, 9.1 s |
+| CPU-s for a million events: replicas; the biller | 4.4, 4.5; 3.0, 2.7 | 1.5, 1.4; 2.3, 2.3 |
+| Bytes an event | 23.1, 23.4 | 21.6, 21.8 |
+| An append with `--ack landed`, p99 | 0.70, 0.37 s | |
+| The biller's memory | 4.0, 4.3 GiB | 8.9, 9.0 GiB |
+
+The first `big-bill` passed two healthy hosts, so it does not count. The second `big-cell` also killed every replica for 12 s. The cell was level 18 s after their return, but one close took 45 s, and the next six were late too. The table leaves those out.

@@ -29,7 +29,7 @@ A host's anchor records which kind it is. Without that, a host that had agreed w
 
 These were settled by argument. The price of the rule is paid only when every replica and every host has rebooted, or at an upgrade from 0.1:
 a wrong clock or a dead replica then needs correcting, or `cell accept-clocks`. Three replicas already wait for each other
-after a power cut. Five used to ride out a dead one, and now do so only if some host stayed up.
+after a power cut. Five used to ride out a dead one, and then did so only if some host stayed up, until [bug 3021](bugs/bug-3021-power-returns-without-a-replica.md).
 
 ## What the seeds added
 

@@ -1,6 +1,6 @@
 # The journal
 
-This is the project's history. Each entry gives a problem, the options that were tried or weighed, and the choice. Entries describe their own day, so [the manual](../docs/README.md) is the place for how things work now. [Bugs](bugs/README.md) have their own table. New maintainers start with [twenty decisions](twenty-decisions.md).
+This is the project's history. Each entry gives a problem, the options that were tried or weighed, and the choice. Entries describe their own day, so [the manual](../README.md#the-manual) is the place for how things work now. [Bugs](bugs/README.md) have their own table. New maintainers start with [twenty decisions](twenty-decisions.md).
 
 A decision stands unless its line says that it was replaced. Figures are of the commit that they were measured on.
 
@@ -58,6 +58,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [195](195-a-crash-loop-of-runs.md): A host that crashes in a loop must not outgrow its hello.
 - [196](196-when-two-events-have-one-name.md): Clones compare their events with the cell's log.
 - [1353](1353-forks-and-heirs.md): The cell records forks, and a copy inherits only from an original that has left for good.
+- [1780](1780-reading-ids-beside-the-session.md): A new journal reads its host's ids beside its session.
 
 ## The agent and its commands
 
@@ -100,6 +101,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1301](1301-a-start-names-what-runs.md): A tracker has a name, and starts with the sandboxes that run.
 - [1310](1310-the-clients-list-is-a-round-of-yeses.md): The clients treat the start's list as a round of yeses.
 - [1500](1500-trackers-renew-in-sweeps.md): Trackers renew their sandboxes together, in sweeps.
+- [1840](1840-collectors.md): Collectors bill pods and cgroups with no daemon to write.
 
 ## Shipping and flow control
 
@@ -114,6 +116,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [158](158-a-horizon-for-small-stores.md): In a small store, events far ahead of the watermark wait on their hosts.
 - [163](163-fan-out.md): Hosts send a backlog to every replica.
 - [164](164-a-connection-to-every-replica.md): A host keeps a spare connection to every replica.
+- [1760](1760-looking-around.md): A host asks every replica at once while one is silent, and where a failover's time goes.
+- [1950](1950-the-tail-of-a-failover.md): A replica resends to hosts at a steady pace, since TCP's doubling timeouts were the tail of a failover.
 - [170](170-hosts-that-rest.md): Idle hosts rest until a window's end is near.
 - [252](252-a-welcome-that-was-not-sent.md): A session's queue dropped a welcome when its writer lagged.
 - [342](342-the-parts-of-intake.md): The packages that came out of `intake`, and what stayed.
@@ -198,6 +202,10 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [424](424-numbered-shapes.md): A large cell stores each shape once for many segments.
 - [510](510-one-replica-packs.md): One follower packs, and the other replicas copy its files.
 - [224](224-joined-pages.md): A biller reads packed blocks as they are stored.
+- [1700](1700-hosts-number-their-sandboxes.md): Hosts number their sandboxes in generations, and the leader keeps no table.
+- [1720](1720-reading-numbered-blocks.md): A reader is given its lookback's definitions.
+- [1721](1721-the-store-stops-packing.md): The store stops packing.
+- [1898](1898-a-second-reading-of-the-readers-tests.md): Whether the tests that numbered blocks changed became weaker.
 
 ## The billing rules
 
@@ -267,7 +275,15 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1400](1400-lanes-in-front-of-slices.md): Lanes fold plain renews in place, and a slice visits only the sandboxes with news.
 - [1420](1420-pages-go-beside-the-commits.md): The state and the transcript go beside the commits.
 - [1421](1421-bills-are-packed-pages.md): PostgreSQL's bills are packed pages, which the views read.
+- [1800](1800-summing-a-month.md): A month is summed by runs of sheets, from daily subtotals.
+- [1801](1801-meters-by-sandbox.md): A sandbox's meters are read from the cells.
+- [1802](1802-tenants-over-an-amount.md): Tenants over an amount are summed afresh.
+- [1803](1803-adjustments-in-the-stream.md): Rows list their adjustments only on request.
 - [1422](1422-a-successor-inherits-the-transcript.md): A successor inherits the leader's transcript.
+- [1740](1740-the-transcript-is-abridged.md): The transcript is abridged, and what a committed bill relies on.
+- [1741](1741-passing-pages-are-truncated.md): Passing pages are truncated, since deleting them cost more than writing them.
+- [1742](1742-a-large-close-has-the-machine.md): A large close has the machine and the link, and what stands between it and 2 s.
+- [1930](1930-a-biller-for-100000-hosts.md): A biller for 100,000 hosts, whose garbage collector took over a third of its CPU.
 
 ## Operating
 
@@ -290,6 +306,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [652](652-a-silent-host.md): What a silent host leaves undecided.
 - [654](654-the-relay-test-on-starved-cores.md): The relay test on starved cores.
 - [655](655-leads-about-the-cell.md): Leads about the cell, the archive and access.
+- [1781](1781-rescuing-a-zone.md): Labels, and rescuing a zone.
 
 ## Performance
 
@@ -316,6 +333,9 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [670](670-what-the-fixes-of-0-5-cost.md): What the fixes of 0.5.0 cost.
 - [1381](1381-what-the-required-facts-cost.md): What ending the wrong bills cost.
 - [1560](1560-where-the-time-goes.md): Where the time of a close goes, at full size.
+- [1860](1860-the-biller-against-flink.md): The biller against Flink, on the same events.
+- [2000](2000-a-hundred-thousand-hosts.md): 100,000 hosts under one bill, and the other largest runs.
+- [2001](2001-the-goals-of-0.6.0.md): Each goal of 0.6.0 with its figure, and every open bug.
 
 ## The model and the simulators
 
@@ -366,7 +386,11 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1370](1370-ci-in-lanes.md): CI runs its jobs side by side, in lanes.
 - [1382](1382-the-black-box-check-after-the-required-facts.md): What the black-box check showed of 0.6.0, and where it became weaker.
 - [1440](1440-closing-at-the-cutoff.md): The biller closes at the cutoff, and paces a returning backlog by what it bills.
+- [1820](1820-amendments.md): Voids and credits are amounts in one cell's ledger.
 - [1520](1520-the-black-box-check-on-too-few-cores.md): The black-box check gives no verdict on time limits when its proxy is short of a core.
+- [1885](1885-a-second-reading-of-numbered-blocks.md): No numbered event was misread on real processes, and what a blackout with wrong clocks now costs.
+- [1990](1990-the-figures-of-0.6.0.md): Every run of this release on one machine, beside 0.5.0.
+- [1970](1970-the-outside-check-of-0-6.md): Amendments and sums seen from outside, a starved proxy, and every run's verdict.
 
 ## Suspicions that were looked into
 

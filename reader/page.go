@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -65,6 +66,9 @@ type Page struct {
 	// Early says which tenants are final at Cursor in windows that are not sealed. A stream with Follow
 	// and no Until or Host sets it once it has caught up: when the frontier moves, and once a second.
 	Early *cell.Early
+	// Amendments is a number of the cell's first amendments, which includes all that are due before the page's Watermark,
+	// Cutoff or frontier. It may include later ones. Client.Amendments has them.
+	Amendments int
 
 	work    *work
 	leftOut []*wire.Window
@@ -100,6 +104,8 @@ func (p *Page) Release() {
 	if p.work != nil {
 		p.work.loans.repay()
 		clear(p.work.batches)
+		clear(p.work.tables)
+		clear(p.work.entry.Landings)
 		workPool.Put(p.work)
 		p.work, p.Batches = nil, nil
 	}
@@ -110,17 +116,15 @@ type work struct {
 	raw     []byte
 	frame   wire.ReadFrame
 	entry   entry.Entry
+	tables  []*generation.Table // of each landing in the frame's entries
 	batches []Batch
 	loans   loans // apart from batches, which the caller may rearrange
-	hosts   map[string]string
 }
 
-const maxHosts = 1 << 13
-
-var workPool = sync.Pool{New: func() any { return &work{hosts: map[string]string{}} }}
+var workPool = sync.Pool{New: func() any { return new(work) }}
 
 // decode fills the page from its frame, which may lack the blocks that are not wanted.
-func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
+func (p *Page) decode(wanted entry.Wanted, deferred bool, hosts hostNames) error {
 	decode, sifted := entry.Run.Decode, !wanted.All()
 	if wanted.NoIDs {
 		decode = entry.Run.DecodeBare
@@ -128,10 +132,12 @@ func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
 	w, e := p.work, &p.work.entry
 	window := time.Duration(w.frame.WindowSeconds) * time.Second
 	w.batches = w.batches[:0]
+	tables := w.tables
 	for _, logged := range w.frame.Entries {
 		if err := e.Parse(logged.Entry); err != nil {
 			return fmt.Errorf("log entry %d: %w", logged.Index, err)
 		}
+		tables = e.TakeTables(tables)
 		resent, err := e.ResentRuns()
 		if err != nil {
 			return fmt.Errorf("log entry %d: %w", logged.Index, err)
@@ -140,12 +146,12 @@ func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
 			if sifted && len(run.Block) == 0 {
 				continue
 			}
-			batch := Batch{Producer: event.Producer{Host: w.host(run.Host), Epoch: run.Epoch}, FirstSeq: run.Seq(), Cutoff: e.DueFrom()}
+			batch := Batch{Producer: event.Producer{Host: hosts.get(run.Host), Epoch: run.Epoch}, FirstSeq: run.Seq(), Cutoff: e.DueFrom()}
 			if resent != nil {
 				batch.Resent = resent[entry.BatchID{Producer: batch.Producer, FirstSeq: run.FirstSeq}]
 			}
 			if events := int(run.Count); deferred && isWorthDeferring(events, run.Block) && run.To-run.From == events {
-				batch.Encoded = Encoded{run.Block, events}
+				batch.Encoded = Encoded{run.Block, events, run.Table}
 			} else {
 				batch.Columns = w.loans.take(events)
 				if err := decode(run, batch.Columns); err != nil {
@@ -192,15 +198,19 @@ func (p *Page) Bytes() (total int64) {
 	return total
 }
 
-// host returns the name as a string, allocating only for one it has not seen lately.
-func (w *work) host(name []byte) string {
-	host, ok := w.hosts[string(name)]
+// hostNames is those that a decoder has seen lately. A large cell has 15,000 hosts, and a biller holds hundreds of its pages.
+type hostNames map[string]string
+
+// get returns a name as a string, and allocates only for a new one.
+func (h hostNames) get(name []byte) string {
+	const most = 1 << 15
+	host, ok := h[string(name)]
 	if !ok {
-		if len(w.hosts) == maxHosts {
-			clear(w.hosts)
+		if len(h) == most {
+			clear(h)
 		}
 		host = string(name)
-		w.hosts[host] = host
+		h[host] = host
 	}
 	return host
 }

@@ -41,6 +41,8 @@ type receiver struct {
 	watermark event.Time
 	cutoff    event.Time
 	pages     int
+	tables    entry.Tables
+	definedTo uint64 // as in wire.ReadFrame
 	silence   time.Duration
 	served    time.Time // when a replica last sent a frame
 	// A spread that could get no further is not tried again until then.
@@ -127,8 +129,6 @@ func (r *receiver) findNeeded(ctx context.Context) (err error) {
 var (
 	errSilent     = errors.New("the replica is silent")
 	errBusyLeader = errors.New("the replica is a busy leader")
-	// Replicas end their segments at different entries, so pieces would cut the blocks that a joined stream takes whole.
-	errPacked = errors.New("the stream has reached packed segments")
 )
 
 // follow reads from one replica until the end of the stream, or until the stream is far behind.
@@ -149,11 +149,17 @@ func (r *receiver) follow(ctx context.Context, addr string) (behind *plan, err e
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	request := r.options.request()
 	request.Cursor, request.Until, request.Follow = r.at.String(), r.options.Until.String(), r.options.Follow
+	request.DefinedTo = r.definedTo
 	err = conn.Send(request)
-	for done := false; err == nil && !done && behind == nil; {
+	var early earlyParts
+	servedBefore := r.served
+	for frames, done := 0, false; err == nil && !done && behind == nil; frames++ {
 		began := time.Now()
 		var w *work
 		if w, err = r.client.receive(addr, conn, r.silence); err != nil {
+			if frames == 1 && cell.CodeOf(err) == cell.Unavailable { // the opening frame has no entries, so the replica has served nothing
+				r.served = servedBefore
+			}
 			return nil, err
 		}
 		at := cursorOf(&w.frame)
@@ -162,6 +168,9 @@ func (r *receiver) follow(ctx context.Context, addr string) (behind *plan, err e
 		}
 		if r.at.IsZero() && !r.needed.IsZero() && at.Compare(r.needed) > 0 {
 			return nil, cell.Errorf(cell.CursorExpired, "some events of the windows from %s on are no longer retained", r.options.Since)
+		}
+		if err := early.join(&w.frame); err != nil {
+			return nil, err
 		}
 		if at != r.at {
 			r.silence = min(max(2*time.Since(began), minSilence), maxSilence)
@@ -187,9 +196,9 @@ func (r *receiver) planAfter(w *work) *plan {
 	rest := span{w.frame.NextIndex, w.frame.EndIndex}
 	entries := rest.from - r.at.Index
 	switch {
-	case len(w.raw) < fullFrameBytes || entries == 0 || rest.until < rest.from+farFrames*entries:
+	case len(w.raw) < fullFrameBytes || len(w.frame.Prefaces) > 0 || entries == 0 || rest.until < rest.from+farFrames*entries:
 		return nil
-	case w.frame.Packed || !r.options.wanted().All() || len(r.client.cell.Replicas()) == 1 || time.Now().Before(r.spreadAfter):
+	case !r.options.wanted().All() || len(r.client.cell.Replicas()) == 1 || time.Now().Before(r.spreadAfter):
 		return nil
 	}
 	return newPlan(rest, entries, r.stream.window)
@@ -206,13 +215,7 @@ func (r *receiver) catchUp(ctx context.Context, p *plan) (ended bool) {
 	}
 	addrs := r.client.cell.Replicas()
 	patience := r.silence * time.Duration(len(addrs)) // the lanes may share one thin link
-	deliver := func(w *work) error {
-		packed := w.frame.Packed
-		if err := r.deliver(ctx, w); err != nil || !packed {
-			return err
-		}
-		return errPacked
-	}
+	deliver := func(w *work) error { return r.deliver(ctx, w) }
 	if !s.run(ctx, addrs, patience, deliver) {
 		r.spreadAfter = time.Now().Add(restAfterSilence + patience)
 		return false
@@ -265,6 +268,11 @@ func (c *Client) receive(addr string, conn *link.Conn, silence time.Duration) (w
 func (r *receiver) deliver(ctx context.Context, w *work) error {
 	r.stream.trouble.Store(nil)
 	defer func() { r.served = time.Now() }() // time spent waiting for the caller is no replica's fault
+	var err error
+	if w.tables, err = r.tables.FollowFrame(&w.frame, &w.entry, w.tables[:0]); err != nil {
+		return cell.Errorf(cell.Internal, "%v", err)
+	}
+	r.definedTo = max(r.definedTo, w.frame.DefinedTo)
 	at := cursorOf(&w.frame)
 	if at == r.at && r.pages > 0 && w.frame.Early == nil {
 		workPool.Put(w)
@@ -273,6 +281,7 @@ func (r *receiver) deliver(ctx context.Context, w *work) error {
 	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(w.frame.Watermark)), r.pages+1
 	r.cutoff = max(r.cutoff, r.watermark, event.Time(w.frame.Cutoff))
 	page := Page{Cursor: at, Watermark: r.watermark, Cutoff: r.cutoff, Level: wire.LevelOf(w.frame.Level), Early: entry.Early(w.frame.Early), work: w}
+	page.Amendments = int(w.frame.Amendments)
 	p := &pending{page: page, ready: make(chan struct{})}
 	p.bytes = min(int64(len(w.raw))*r.stream.growth.Load(), r.stream.roomBytes/2) // two pages always fit
 	if err := r.stream.room.Acquire(ctx, p.bytes); err != nil {

@@ -34,10 +34,7 @@ type StreamOptions struct {
 	// ends once its watermark reaches Before. With Since and no From, it fails with cell.CursorExpired
 	// if retention has deleted any part of those times' windows.
 	Since, Before event.Time
-	// Joined lets a page have its batches in any order that keeps each producer's. Old live traffic
-	// then comes in large batches, as it is stored, and several times faster. Such a page can have a million events.
-	// It is off because it gives up commit order. Turn it on when each producer's order is enough, as for a biller.
-	// See journal/224-joined-pages.md.
+	// Joined has no effect. A page's batches are always in commit order.
 	Joined bool
 	// Bare leaves out ids, and all labels but event.AssumedLabel, which saves decoding them. The replica
 	// does not even send the ids of a backlog, which are most of its bytes. Manifests can be checked all the same.
@@ -59,7 +56,7 @@ type StreamOptions struct {
 }
 
 func (o StreamOptions) wanted() entry.Wanted {
-	return entry.Wanted{Host: o.Host, Tenant: o.Tenant, Sandbox: o.Sandbox, From: o.Since, To: o.Before, NoIDs: o.Bare, Joined: o.Joined}
+	return entry.Wanted{Host: o.Host, Tenant: o.Tenant, Sandbox: o.Sandbox, From: o.Since, To: o.Before, NoIDs: o.Bare}
 }
 
 // request returns the stream's request, with no cursors.
@@ -122,8 +119,9 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	for range decoders {
 		go func() {
+			hosts := hostNames{}
 			for p := range s.decode {
-				if p.err = p.page.decode(o.wanted(), o.Deferred && o.Bare); len(p.page.work.raw) >= telling || p.page.bytes >= firstGrowth*telling {
+				if p.err = p.page.decode(o.wanted(), o.Deferred && o.Bare, hosts); len(p.page.work.raw) >= telling || p.page.bytes >= firstGrowth*telling {
 					s.growth.Store(p.page.bytes/int64(len(p.page.work.raw)) + 1)
 				}
 				close(p.ready)

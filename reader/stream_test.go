@@ -207,6 +207,7 @@ func TestEndings(t *testing.T) {
 		t.Errorf("an expired cursor gave %v", err)
 	}
 
+	r.Dropped.Store(0) // the next entry's lookback reaches that far
 	stream := client.Stream(t.Context(), reader.StreamOptions{From: feedtest.Cursor(21), Follow: true})
 	if _, err := stream.Next(t.Context()); err != nil {
 		t.Fatal(err)
@@ -229,6 +230,17 @@ func TestEndings(t *testing.T) {
 	_ = client.Close()
 	if _, err := stream.Next(t.Context()); !errors.Is(err, reader.ErrClosed) {
 		t.Errorf("a closed client gave %v", err)
+	}
+}
+
+func TestBug4000AStreamGivesUpOnReplicasThatOpenItAndCannotGoOn(t *testing.T) {
+	log := feedtest.NewLog(1, 200)
+	r := log.Serve(t, 1, link.Options{})[0]
+	r.Damaged.Store(log.Head())
+	ctx := testkit.Context(t)
+	stream := open(t, reader.Options{Replicas: []string{r.Addr}}).Stream(ctx, reader.StreamOptions{GiveUp: 300 * time.Millisecond})
+	if err := stream.Each(ctx, func(*reader.Page) error { return nil }); cell.CodeOf(err) != cell.Unavailable || ctx.Err() != nil {
+		t.Errorf("the stream ended with %v", err)
 	}
 }
 

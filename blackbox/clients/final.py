@@ -9,7 +9,7 @@ from typing import Any
 from blackbox.clients.archive import final_archive
 from blackbox.clients.bills import final_bills
 from blackbox.clients.readers import events_at, record_page
-from blackbox.machine import Node
+from blackbox.machine import Node, note
 from blackbox.records import Record, lines, micros, rfc3339
 
 
@@ -23,6 +23,7 @@ def final_read(n: Node, addr: str, queries: list[Record]) -> None:
     log(k="start", c=cursor)
 
     def get(path: str) -> tuple[Any, Record]:
+        began = n.now()
         for _ in range(50):
             t0 = n.now()
             s, r = client.call("GET", path)
@@ -30,6 +31,7 @@ def final_read(n: Node, addr: str, queries: list[Record]) -> None:
                 return r, {"t0": t0, "t1": n.now(), "a": addr}
             log(k="err", t0=t0, t1=n.now(), a=addr, s=s, err=r["error"], c=cursor, path=path)
             time.sleep(0.2)
+        note(n, "stuck", t0=began, name=addr, goal="answer the last reading")
         os._exit(1)
 
     last = get("/v1/watermark")[0]
@@ -43,6 +45,8 @@ def final_read(n: Node, addr: str, queries: list[Record]) -> None:
     for start in range(since // width * width + (width if n.retain else 0), micros(last["watermark"]) - width, width):
         m, asked = get("/v1/windows/" + rfc3339(start) + "?resealed=true")
         log(k="manifest", m=m, **asked)
+    if n.amends:
+        log(k="amendments", a=addr, kept=get("/v1/amendments")[0]["amendments"])
     log(k="end", a=addr, replicas=get("/v1/status")[0]["replicas"])
 
 

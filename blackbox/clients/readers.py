@@ -166,7 +166,7 @@ def poller(n: Node) -> None:
             time.sleep(2)
             s, text = client.call("GET", "/metrics")
             if s == 200:
-                found = re.findall(r"^plimsoll_store_(relayed_messages|packed_files_taken)_total (\S+)", text, re.M)
+                found = re.findall(r"^plimsoll_store_(relayed_messages)_total (\S+)", text, re.M)
                 log(k="counters", t=n.now(), a=addr, **{name: int(float(value)) for name, value in found})
 
     for addr in n.stores:

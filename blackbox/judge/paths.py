@@ -1,4 +1,4 @@
-"""Joined hosts, trackers, relays and copies of packed files. The other rules judge the events that take these paths,
+"""Joined hosts, trackers and relays. The other rules judge the events that take these paths,
 so these rules mostly require that each path was taken."""
 
 from blackbox.connection import NO_REPLY, NOT_SENT
@@ -20,10 +20,9 @@ def counted(check: Check, counter: str) -> int:
 
 
 def judge_counters(check: Check) -> None:
-    for line, counter in {"relay": "relayed_messages", "copies": "packed_files_taken"}.items():
-        total = check.count[f"{line} {counter.replace('_', ' ')}"] = counted(check, counter)
-        if check.options[line] and not total:
-            check.bad[line + ": there were none, so the run shows nothing"].append("")
+    total = check.count["relay relayed messages"] = counted(check, "relayed_messages")
+    if check.options["relay"] and not total:
+        check.bad["relay: there were none, so the run shows nothing"].append("")
 
 
 def judge_joined(check: Check) -> None:

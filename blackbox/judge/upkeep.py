@@ -104,10 +104,10 @@ def judge_processes(cell: Cell) -> None:
             cell.bad["progress: something did not happen in time"].append((clock(r["t"]), r["name"], r["goal"]))
         elif r["k"] == "fault":
             cell.count["faults " + r["label"]] += 1
-        elif r["k"] == "packs":
-            cell.count["search packed segments at the end"] += r["files"]
+        elif r["k"] == "catalogs":
+            cell.count["search catalogs at the end"] += r["files"]
             if any(f["label"] == "damage replica" for f in cell.faults) and not r["files"]:
-                cell.bad["search: nothing was packed, so the run shows nothing"].append("")
+                cell.bad["search: nothing was indexed, so the run shows nothing"].append("")
         elif r["k"] == "flood":
             cell.count[
                 "flood faults that struck "

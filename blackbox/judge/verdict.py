@@ -7,6 +7,7 @@ import glob
 import os
 from collections.abc import Collection
 
+from blackbox.judge.amendments import judge_amendments
 from blackbox.judge.appends import judge_appends
 from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
@@ -22,6 +23,7 @@ from blackbox.judge.probes import judge_probes
 from blackbox.judge.rows import judge_rows
 from blackbox.judge.rules import judge_by_rules
 from blackbox.judge.searches import judge_archive, judge_searches
+from blackbox.judge.sums import judge_sums
 from blackbox.judge.takeovers import spares, standby
 from blackbox.judge.tenants import judge_tenants
 from blackbox.judge.totals import judge_totals
@@ -50,6 +52,8 @@ LINES = {
     "P9": "each tenant's bills add up to what really ran",
     "cleanup": "the same, where a migrated sandbox stopped before its old host's reap",
     "cutoff": "a window lacks only what it says, and totals equal waiting",
+    "amendments": "each void, credit and undo counts once",
+    "sums": "a period's totals equal its rows",
     "P10": "tenants' watermarks and grants",
     "search": "filtered reads, exports and lists equal the log",
     "archive": "the archive equals the log",
@@ -70,7 +74,6 @@ LINES = {
     "joined": "joined hosts keep their names, and renew",
     "trackers": "the agent's tracker takes every change",
     "relay": "followers relayed hosts' messages",
-    "copies": "replicas copied packed files",
     "daemons": "a tracker takes a crashed daemon's history",
     "history": "tally --history forgets, and lists only what may need a forgotten sandbox",
     "probes": "each probe has the outcome that the manual gives",
@@ -147,6 +150,9 @@ def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
     judge_daemons(check)
     judge_probes(check)
     judge_forgetting(check)
+    if "adjust" in check.options["lanes"]:
+        judge_amendments(check)
+        judge_sums(check)
     if check.options["consumers"]:
         judge_consumers(check)
         judge_usage(check)
@@ -168,8 +174,8 @@ def outcome(check: Check) -> str:
     broken = [k for k, found in check.bad.items() if found and line_of(k) in failed(check)]
     if not broken:
         return PASSED
-    stuck = [r["t"] for r in check.gathered("ops") if r["k"] == "stuck"]
-    starved_most = all(overlap(check.starved, t - PATIENCE, t) > PATIENCE / 2 for t in stuck)
+    stuck = [(r.get("t0", r["t"] - PATIENCE), r["t"]) for r in check.gathered("ops") if r["k"] == "stuck"]
+    starved_most = all(overlap(check.starved, t0, t1) > (t1 - t0) / 2 for t0, t1 in stuck)
     unfinished = stuck and starved_most and "progress: a process panicked" not in broken
     if check.starved and (unfinished or all(k.startswith(TIME_LIMITS) for k in broken)):
         return NO_VERDICT

@@ -63,6 +63,7 @@ class Fleet:
             "punctual": a.scenario == "calm",
             "clocks": "clock" in a.lanes,
             "tagged": a.local_ids,
+            "amends": "adjust" in a.lanes,
             "visit": (20, a.seconds - 45) if "visit" in a.lanes else (),
         }
         shared |= {
@@ -90,7 +91,8 @@ class Fleet:
         if "join" in a.lanes:
             self.join_hosts()
         url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
-        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers, history=a.history)
+        listens = a.consumers or "adjust" in a.lanes
+        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=listens, history=a.history)
         billers.change("flags", self.closing_flags("pg"))
         billers.change("cells", a.cells - bool(billers.visit))
         self.on("pg", "up")
@@ -229,7 +231,7 @@ class Fleet:
                 started=len(self.crowd),
                 pace=pace and float(pace[1]),
             )
-        note(self.nodes["db"], "packs", files=len(glob.glob(self.root + "/data/*/store/log/*.pack")))
+        note(self.nodes["db"], "catalogs", files=len(glob.glob(self.root + "/data/*/store/log/*.cat")))
         last = rfc3339(int(time.time() + 6) * 10**6)
         self.until(
             "pg",

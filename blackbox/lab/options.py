@@ -45,7 +45,6 @@ def parser() -> argparse.ArgumentParser:
     p.add_argument("--from-archive", action="store_true", help="for recover: no disk is left")
     p.add_argument("--history", type=int, default=0, help="the --history of the billers of PostgreSQL, in seconds")
     p.add_argument("--relay", action="store_true", help="replicas run with --relay-from 1")
-    p.add_argument("--copies", action="store_true", help="require that replicas copied packed files from one another")
     p.add_argument("--trackers", action="store_true", help="each host also has a daemon that uses the agent's tracker")
     p.add_argument(
         "--consumers",

@@ -33,7 +33,7 @@ def replica_services(n: Node, binary: str) -> Services:
         store.append("--relay-from=1")
     if n.retain:
         store.append(f"--retain={n.retain}s")
-    # A segment is a sixteenth of --max-bytes, and only finished segments are dropped, packed or indexed.
+    # A segment is a sixteenth of --max-bytes, and only finished segments are dropped or indexed.
     if n.store_bytes:
         store.append("--max-bytes=" + n.store_bytes)
     return {"store": store}
@@ -71,7 +71,7 @@ def biller_services(n: Node, binary: str) -> Services:
         s["rival"] = tally + cells[::-1]
     if n.serves_bills:
         s = {name: command + ["--metrics-listen=" + n.address(name)] for name, command in s.items()}
-    return s | {"billwatch": client_command(n, "billwatch")}
+    return s | {name: client_command(n, name) for name in ["billwatch"] + ["sums"] * n.amends}
 
 
 def consumer_services(n: Node) -> Services:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from blackbox.records import Run, rfc3339
+from blackbox.selftest import spoil_adjust as adjust
 from blackbox.selftest import spoil_consumers as consumers
 from blackbox.selftest import spoil_cutoff as cutoff
 from blackbox.selftest import spoil_probes as probes
@@ -426,14 +427,14 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         lambda f: next(r for r in f[0]["ops"] if r["k"] == "crowd").update(pace=0),
     ),
     (
-        "packed",
-        "nothing is packed",
-        "search: nothing was packed",
-        lambda f: next(r for r in f[0]["ops"] if r["k"] == "packs").update(files=0),
+        "indexed",
+        "nothing is indexed",
+        "search: nothing was indexed",
+        lambda f: next(r for r in f[0]["ops"] if r["k"] == "catalogs").update(files=0),
     ),
     (
-        "packed",
-        "a packed segment reads otherwise",
+        "indexed",
+        "a closed segment reads otherwise",
         "P3 readers differ",
         lambda f: bump(next(r for r in last_read(f) if r.get("n")), "h"),
     ),
@@ -587,13 +588,6 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ),
     ("copies", "nothing is relayed", "relay:", lambda f: consumers.never_counted(f, "relayed_messages")),
     ("copies", "a relayed message lands twice", "P1 duplicate", lambda f: page(f)["ev"].append(page(f)["ev"][0])),
-    ("copies", "no packed file is copied", "copies:", lambda f: consumers.never_counted(f, "packed_files_taken")),
-    (
-        "copies",
-        "a copied file reads otherwise",
-        "P3 readers differ",
-        lambda f: bump(next(r for r in last_read(f) if r.get("n")), "h"),
-    ),
     (
         CALM,
         "a time after a clock became slow is marked",
@@ -645,3 +639,4 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
 ]
 PLANTS += [probes.plant(*wrong) for wrong in probes.WRONG]
 PLANTS += [("cutoff", *plant) for plant in cutoff.PLANTS]
+PLANTS += [("adjust", *plant) for plant in adjust.PLANTS]

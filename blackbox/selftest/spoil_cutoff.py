@@ -3,13 +3,18 @@
 from collections.abc import Callable
 
 from blackbox.records import Record, Run
-from blackbox.selftest.spoil import bump, printed
+from blackbox.selftest.spoil import bump, events, printed
 
 
 def passing(f: Run) -> Record:
-    """A window that was closed without a busy host."""
-    windows = [r["r"] for r in f[0]["bills-biller-a"] if r["k"] == "window" and r["r"]["passed"]]
-    return max(windows, key=lambda w: [p["landed_seq"] for p in w["passed"]])
+    """A window that lacks an event of a host that it passed. If it lacked none, some of these faults would be true."""
+    times = {(f"cell-{i}", e["host"], e["epoch"], e["seq"]): e["time"] for i, c in enumerate(f) for e in events([c])}
+
+    def lacks_an_event(w: Record) -> bool:
+        following = (times.get((p["cell"], p["host"], p["epoch"], p["landed_seq"] + 1)) for p in w["passed"] or ())
+        return any(t and t < w["window_end"] for t in following)
+
+    return printed(f, "window", lacks_an_event)
 
 
 def proven_early(f: Run) -> None:

@@ -85,6 +85,16 @@ func TestTheDemoIgnoresVariablesThatAreMeantForARealCell(t *testing.T) {
 	}
 }
 
+// Each package that comes earlier can map megabytes of the program.
+func TestBug4040TheAgentSplitsItsProgramBeforeMostPackagesAreInitialised(t *testing.T) {
+	help := exec.Command(testkit.Binary(t), "agent", "--help")
+	help.Env = append(os.Environ(), "GODEBUG=inittrace=1")
+	before, after, found := strings.Cut(string(testkit.Must(help.CombinedOutput())), "/internal/agent/pages @")
+	if early, late := strings.Count(before, "init "), strings.Count(after, "\ninit "); !found || early > late/4 {
+		t.Errorf("%d come before it, and %d after:\n%s", early, late, before)
+	}
+}
+
 // largest repeats events for as long as a request has room.
 func largest(event func(i int) string) []byte {
 	var body []byte

@@ -6,19 +6,21 @@ import (
 	"runtime/debug"
 	gcmetrics "runtime/metrics"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/pages"
 )
 
 const (
 	// The runtime keeps caches and pooled buffers for each core that it uses.
 	maxCores = 4
-	// The binary's own pages add about 16 MiB to this.
+	// The binary's own pages add about 15 MiB to this.
 	softLimitBytes = 32 << 20
 	// What the runtime takes beside the heap, such as stacks.
 	runtimeBytes = 6 << 20
 	// A day of ids keeps so much live that the soft limit would leave no room for garbage. Up to
 	// raisedLimitBytes, the limit rises to leave this much.
 	garbageBytes, raisedLimitBytes = 8 << 20, 41 << 20
-	// The program's mapped pages grow to about 30 MiB, though steady work needs about 20. While more than
+	// The program's mapped pages grow to about 16 MiB, though steady work needs about 8. While more than
 	// crowdedBytes are live, as with a large tracker, those pages are given back at this interval.
 	crowdedBytes, releaseEvery = 12 << 20, time.Second / 4
 )
@@ -29,7 +31,7 @@ var lastRelease time.Duration
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
 // GOMEMLIMIT, if they are set, win.
 func TuneRuntime() {
-	releaseProgramPages()
+	pages.Release()
 	if most := min(runtime.GOMAXPROCS(0), maxCores); os.Getenv("GOMAXPROCS") == "" && most > 1 {
 		runtime.GOMAXPROCS(most)
 		fitCores(most)
@@ -49,7 +51,7 @@ func followLiveHeap(before int64) {
 	debug.SetMemoryLimit(memoryLimit(min(live, before), gaps))
 	if now := sinceStart(); live > crowdedBytes && now-lastRelease > releaseEvery {
 		lastRelease = now
-		releaseProgramPages()
+		pages.Release()
 	}
 	runtime.AddCleanup(new(*byte), followLiveHeap, live)
 }

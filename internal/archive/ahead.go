@@ -27,6 +27,7 @@ type prepared struct {
 	found    []bucket.Object
 	manifest cell.Manifest
 	file     []byte // nil unless the window is small, and new to the archive
+	fileErr  error  // why such a window has no file, which matters unless the archive has its events elsewhere
 	err      error
 }
 
@@ -53,7 +54,7 @@ func (t *windowTask) saveSealed(ctx context.Context, cp *backup.Checkpoint) erro
 		}
 		p := <-waiting[t.next]
 		delete(waiting, t.next)
-		if time.Since(p.at) > cellPatience { // it waited behind a large window, and another archiver or a recovery may have acted since
+		if p.fileErr == nil && time.Since(p.at) > t.patience { // it waited behind a large window, and another archiver or a recovery may have acted since
 			p = t.prepare(ctx, t.next)
 		}
 		if err := t.save(ctx, t.next, cp, p); err != nil {
@@ -77,7 +78,7 @@ func (t *windowTask) prepare(ctx context.Context, start event.Time) (p prepared)
 		return p
 	}
 	var file bytes.Buffer
-	if t.export(ctx, p.manifest, &file) == nil { // otherwise saveVersion tries again, unless it has the events from elsewhere
+	if p.fileErr = t.export(ctx, p.manifest, &file); p.fileErr == nil {
 		p.file = file.Bytes()
 	}
 	return p

@@ -45,11 +45,12 @@ type Config struct {
 // then lets the cell's retention go on, as far as that checkpoint's unsealed windows allow.
 type Archiver struct {
 	Config
-	archive Archive
-	empty   bool // it has no checkpoint
-	metrics *metrics
-	watched *watched                // is Bucket
-	saved   chan *backup.Checkpoint // the newest that the windows' task has not taken
+	archive  Archive
+	empty    bool          // it has no checkpoint
+	patience time.Duration // is cellPatience, for the reading of windows. Tests shorten it.
+	metrics  *metrics
+	watched  *watched                // is Bucket
+	saved    chan *backup.Checkpoint // the newest that the windows' task has not taken
 	// Why each task last failed, or nil.
 	checkpointsErr, windowsErr atomic.Pointer[error]
 	// windowNeedsRoom asks the checkpoints' task, which owns the log, to delete some.
@@ -58,7 +59,7 @@ type Archiver struct {
 
 // New returns an archiver, and registers its metrics.
 func New(config Config, registry prometheus.Registerer) *Archiver {
-	a := &Archiver{Config: config, metrics: newMetrics(registry), saved: make(chan *backup.Checkpoint, 1)}
+	a := &Archiver{Config: config, patience: cellPatience, metrics: newMetrics(registry), saved: make(chan *backup.Checkpoint, 1)}
 	a.watched = &watched{Bucket: config.Bucket, log: config.Log}
 	a.Bucket = a.watched
 	a.checkpointsErr.Store(new(errors.New("no checkpoint has been archived yet")))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,7 +144,7 @@ func (t *checkpointTask) firstNeeded(ctx context.Context, cp *backup.Checkpoint,
 		if err != nil {
 			return 0, err
 		}
-		from = max(from, min(had.LogFrom, own.Cursor.Index))
+		from = max(from, min(had.LogFrom, cmp.Or(cp.Archivers[own.Name], own.Cursor.Index)))
 	}
 	return min(max(from, had.GivenUp), cp.Essential()), nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
+	"github.com/larchpoint/plimsoll/internal/format/backup"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/roster"
@@ -63,10 +66,15 @@ type stepped struct {
 	saved       uint64
 }
 
-func newStepped(t *testing.T) *stepped {
+func newStepped(t *testing.T) *stepped { return newSteppedIn(t, celltest.Options{}) }
+
+// shortGenerations has lookbacks of a few seconds. The archive keeps that much log beyond its retention.
+var shortGenerations = celltest.Options{Generation: time.Second}
+
+func newSteppedIn(t *testing.T, o celltest.Options) *stepped {
 	testkit.Slow(t)
 	t.Parallel()
-	c, dir := celltest.Start(celltest.Options{}), t.TempDir()
+	c, dir := celltest.Start(o), t.TempDir()
 	t.Cleanup(c.Close)
 	s := &stepped{volume: &smallVolume{testkit.Must(bucket.Open(bucket.Options{URL: "file://" + dir})), math.MaxInt64}}
 	s.config = Config{
@@ -127,9 +135,92 @@ func (f frozen) wantProblem(since event.Time, words string) {
 	}
 }
 
+func TestTheArchiveKeepsTheDefinitionsThatARestoredCellNeeds(t *testing.T) {
+	s := newStepped(t)
+	for range 2 * newestKept {
+		s.fillWindow()
+		s.catchUp()
+	}
+	var first, needed uint64
+	for stretch, err := range testkit.Must(s.Backup(t.Context(), func(err error) { t.Error(err) })).Log(t.Context()) {
+		testkit.Check(t, err)
+		first = cmp.Or(first, stretch.First)
+		for i, kept := range stretch.Entries {
+			var e entry.Entry
+			if testkit.Check(t, e.Parse(kept.Data)); e.Lookback > 0 {
+				needed = e.DefinedFrom(stretch.First + uint64(i))
+			}
+		}
+	}
+	if needed == 0 || first > needed {
+		t.Errorf("the archive's log begins at entry %d, and its last generation at entry %d", first, needed)
+	}
+}
+
+// wantReadable decodes the archived log from an entry on, as a restored cell would, and requires numbered blocks in it.
+func (s *stepped) wantReadable(from uint64) {
+	s.Helper()
+	var tables entry.Tables
+	var first uint64
+	var numbered bool
+	for stretch, err := range testkit.Must(s.Backup(s.Context(), func(err error) { s.Error(err) })).Log(s.Context()) {
+		testkit.Check(s, err)
+		first = cmp.Or(first, stretch.First)
+		for i, kept := range stretch.Entries {
+			var e entry.Entry
+			index := stretch.First + uint64(i)
+			if e.Parse(kept.Data) != nil { // it is not a live entry
+				continue
+			}
+			if tables.Follow(index, &e); index < from {
+				continue
+			}
+			if e.Events > 0 && first > e.DefinedFrom(index) {
+				s.Fatalf("the archive's log begins at entry %d, and entry %d needs it from entry %d", first, index, e.DefinedFrom(index))
+			}
+			numbered = numbered || e.HasNumbered("")
+			for run := range e.Runs(0, e.Events) {
+				testkit.Check(s, run.Decode(new(event.Columns)))
+			}
+		}
+	}
+	if !numbered {
+		s.Errorf("no block from entry %d on is numbered", from)
+	}
+}
+
+// The new archive's first checkpoint has only the newest log, so the next has to go back for the windows that are yet to be archived.
+func TestBug4062TheLogOfUnarchivedWindowsHasItsDefinitions(t *testing.T) {
+	s := newSteppedIn(t, shortGenerations)
+	checkpoint := func() *backup.Checkpoint {
+		path := "/v1/backup/checkpoint?retain=0s&reader=archive&owner=" + cell.ArchiveOwner
+		cp, _, err := fetch(t.Context(), s.checkpoints.Archiver, path, backup.DecodeCheckpoint)
+		testkit.Check(t, err)
+		return cp
+	}
+	var position cell.Cursor
+	testkit.Eventually(t, "a block that needs earlier definitions", func() bool {
+		s.fillWindow()
+		cp := checkpoint()
+		log, _, err := fetch(t.Context(), s.checkpoints.Archiver, fmt.Sprintf("/v1/backup/log?first=1&last=%d&level=%d", cp.Index, cell.HighestLevel), backup.DecodeStretch)
+		testkit.Check(t, err)
+		for i, kept := range log.Entries {
+			var e entry.Entry
+			if e.Parse(kept.Data) == nil && e.Lookback > 0 && e.HasNumbered("") {
+				position = cell.Cursor{Cell: cp.Cell, Life: cp.Life, Index: log.First + uint64(i)}
+			}
+		}
+		return position.Index != 0
+	})
+	testkit.Check(t, s.config.Reader.Register(t.Context(), s.checkpoints.position(), position))
+	testkit.Eventually(t, "the lookback to pass it", func() bool { return checkpoint().Essential() > position.Index })
+	testkit.Check(t, s.checkpoints.step(t.Context()))
+	s.wantReadable(position.Index)
+}
+
 func TestBug2083ABacklogIsArchivedInTheRoomOfItsWindows(t *testing.T) {
 	const windows = 8
-	s := newStepped(t)
+	s := newSteppedIn(t, shortGenerations)
 	s.catchUp()
 	s.volume.size = 3 * windows * windowBytes / 2
 	for range windows {
@@ -139,7 +230,7 @@ func TestBug2083ABacklogIsArchivedInTheRoomOfItsWindows(t *testing.T) {
 }
 
 func TestBug2082AReaderNeitherBringsBackOldLogNorFillsTheArchive(t *testing.T) {
-	s := newStepped(t)
+	s := newSteppedIn(t, shortGenerations)
 	s.fillWindow()
 	logIsShort := func() bool {
 		s.catchUp()
@@ -166,6 +257,11 @@ func TestBug2082AReaderNeitherBringsBackOldLogNorFillsTheArchive(t *testing.T) {
 	if notes := strings.Join(s.report().Notes, "\n"); !strings.Contains(notes, "that reader could not go on") {
 		t.Errorf("the notes are %q", notes)
 	}
+	s.volume.size = math.MaxInt64
+	saved := testkit.Must(s.Backup(t.Context(), func(err error) { t.Error(err) }))
+	s.fillWindow()
+	testkit.Check(t, s.checkpoints.step(t.Context()))
+	s.wantReadable(saved.Index)
 }
 
 func TestBug2080EachFileThatIsGoneIsNamedAndARestartMendsIt(t *testing.T) {

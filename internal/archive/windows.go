@@ -112,7 +112,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 // oldestWindow returns the first window that the retained log seals, and where that log begins. A cell's first entries have no
 // watermark. They are read one at a time, since a page of many would pass over empty windows.
 func (t *windowTask) oldestWindow(ctx context.Context, window time.Duration) (event.Time, cell.Cursor, error) {
-	options := reader.StreamOptions{Follow: true, Bare: true, MaxDecoders: 1, GiveUp: cellPatience}
+	options := reader.StreamOptions{Follow: true, Bare: true, MaxDecoders: 1, GiveUp: t.patience}
 	stream := t.Reader.Stream(ctx, options)
 	page, err := stream.Next(ctx)
 	stream.Close()
@@ -186,7 +186,7 @@ func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Chec
 		found, err = t.keepFirstVersion(ctx, m, found)
 	}
 	if err == nil {
-		err = t.saveVersion(ctx, m, billed, found, p.file)
+		err = t.saveVersion(ctx, m, billed, found, p)
 	}
 	if err == nil {
 		t.extent = t.extent.with(extent{m.Start, m.End})
@@ -276,8 +276,8 @@ func (a Archive) copyTo(ctx context.Context, key string, o bucket.Object) error 
 	})
 }
 
-// saveVersion writes the events, if they are missing, and then the manifest. It exports the events unless it is given their file.
-func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bool, found []bucket.Object, file []byte) (err error) {
+// saveVersion writes the events, if they are missing, and then the manifest. It exports the events unless prepare has tried that.
+func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bool, found []bucket.Object, p prepared) (err error) {
 	stem := t.archive.windowStem(m)
 	has := func(key string) bool {
 		return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key })
@@ -305,9 +305,12 @@ func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bo
 			return err
 		}
 	}
-	if file != nil {
-		err = bucket.PutBytes(ctx, t.archive.bucket, stem+eventsExt, file)
-	} else if m.Events > 0 {
+	switch {
+	case p.fileErr != nil:
+		err = p.fileErr
+	case p.file != nil:
+		err = bucket.PutBytes(ctx, t.archive.bucket, stem+eventsExt, p.file)
+	case m.Events > 0:
 		err = t.archive.bucket.Put(ctx, stem+eventsExt, func(out io.Writer) error { return t.export(ctx, m, out) })
 	}
 	if err != nil {
@@ -330,7 +333,7 @@ func (t *windowTask) export(ctx context.Context, m cell.Manifest, out io.Writer)
 	}
 	var tally event.Tally
 	var batches []export.Batch
-	options := reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, Since: m.Start, Before: m.End, GiveUp: cellPatience}
+	options := reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, Since: m.Start, Before: m.End, GiveUp: t.patience}
 	err = t.Reader.Stream(ctx, options).Each(ctx, func(page *reader.Page) error {
 		tally.Add(page.Tally(&m))
 		batches = batches[:0]

@@ -20,7 +20,7 @@ func TestTheBilledVersionComesBackFromWhereItWasSetAside(t *testing.T) {
 	testkit.Check(t, f.move(t.Context(), testkit.Must(f.bucket.List(t.Context(), stem)), resealedDir))
 
 	task := windowTask{Archiver: &Archiver{Config: Config{Bucket: f.bucket, Log: slog.New(slog.DiscardHandler)}, archive: f.Archive}}
-	testkit.Check(t, task.saveVersion(t.Context(), m.Manifest, true, nil, nil))
+	testkit.Check(t, task.saveVersion(t.Context(), m.Manifest, true, nil, prepared{}))
 	left := testkit.Must(fs.Glob(os.DirFS(f.dir), resealedDir+twoEvents))
 	if r := f.report(); len(r.Problems) > 0 || r.Events != 3 || len(left) > 0 {
 		t.Fatalf("%+v, and %v is still aside", r, left)

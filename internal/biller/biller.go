@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
@@ -98,6 +99,10 @@ type Config struct {
 	patience, deference time.Duration // for tests
 	silence             time.Duration // likewise: how long a source has to answer before it counts as silent
 	pourBytes           int           // likewise: how much of the transcript is worth writing before a close
+	subtotalsEvery      time.Duration // likewise: how often makeSubtotals looks for a closed day
+	bookCountsAs        int64         // likewise: the bytes that the transcript is compared with
+	veryLargeBook       int64         // likewise; see tendTranscript
+	replayPerPage       time.Duration // likewise; see awaitSave
 	noTrails            bool          // likewise: every hidden renew comes from its cell, as after a restart
 	neverSaves          bool          // likewise: no checkpoint comes with a close or follows it, as when release 0.4 was killed
 }
@@ -115,6 +120,7 @@ type source interface {
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
 	Progress(ctx context.Context, name string, cursor cell.Cursor) error
 	Names(context.Context, cell.NamesRequest) (cell.Names, error)
+	Amendments(ctx context.Context, after int) (bills.AmendmentPage, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
 	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
@@ -46,7 +47,8 @@ type closing struct {
 	savingTook  time.Duration // the last checkpoint
 
 	pouring   sync.Mutex   // keeps the transcript's pages in order, from the recorder to the writer
-	pourUntil atomic.Int64 // the transcript is written as it grows, until a cell shows a later time
+	poured    atomic.Int64 // the bytes of those, since the last checkpoint
+	bookBytes atomic.Int64 // the memory of its sandboxes, for the goroutine that pours
 
 	merges sync.WaitGroup
 	merged chan mergeResult
@@ -151,7 +153,7 @@ func (c *closing) take(ctx context.Context, j job) error {
 	return err
 }
 
-// levelOfStage returns the level to log a stage at. An operator sees the stages that have held up a close.
+// levelOfStage returns the level to log a stage at. An operator sees the stages that may have held up a close.
 func levelOfStage(ofClose bool, began time.Time) slog.Level {
 	const noticeable = 150 * time.Millisecond
 	if ofClose && time.Since(began) >= noticeable {
@@ -255,8 +257,8 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	return c.wantsSave.Swap(false) || stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
 }
 
-// guardsClose reports whether the book should be saved now, before a window ends. A long window's transcript begins at
-// its eve, so that needs it. For a shorter one it only speeds a restart near the end, which is not worth
+// guardsClose reports whether the book should be saved now, before a window ends. That is needed if the transcript begins after
+// the last checkpoint, as a long window's does. Otherwise it only speeds a restart near the end, which is not worth
 // the writing with a standby, or with few events to bill again.
 func (c *closing) guardsClose() bool {
 	const perSandboxInShortWindows = 8 // events; a checkpoint before each such window would take much of the window
@@ -264,8 +266,8 @@ func (c *closing) guardsClose() bool {
 	if c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
 		return false
 	}
-	if eve := book.Eve(book.AsOf); eve > eve.Window(c.window) {
-		return c.last.Through() < eve && eve <= book.AsOf
+	if since := c.recorder.Since(); c.last.Through() < since && since <= book.AsOf {
+		return true
 	}
 	if c.vigil.View().Others > 0 {
 		return false
@@ -294,10 +296,10 @@ func (c *closing) checkpoint() error {
 	if err != nil {
 		return err
 	}
-	c.Log.Debug("made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
+	c.Log.Log(c.writer.ctx, levelOfStage(c.closer.Book().Bytes() >= largeBook, began), "made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
 	c.noteSaved(written)
 	c.last, c.unkept, c.unkeptParts, c.savingTook = checkpoint, unkept{}, unkept{}, time.Since(began)
-	c.recorder.EndFile()
+	c.poured.Store(0)
 	c.writer.stageCheckpoint(checkpoint)
 	return nil
 }
@@ -310,6 +312,7 @@ func (c *closing) stageTenants() {
 		return // so few cost a window's commit nothing
 	}
 	c.tenants += len(fresh)
+	fresh = slices.DeleteFunc(slices.Clone(fresh), func(tenant string) bool { return tenant == fold.NoTenant })
 	for some := range slices.Chunk(fresh, tenantsPerWrite) {
 		c.writer.stageTenants(some)
 	}

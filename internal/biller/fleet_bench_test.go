@@ -32,6 +32,7 @@ var (
 	fleetSandboxes   = flag.Int("sandboxes", 1_000_000, "running sandboxes in BenchmarkFleet; the memory and the tenants grow with them")
 	sandboxesPerHost = flag.Int("sandboxes-per-host", 5000, "in BenchmarkFleet; at least 20")
 	fleetMemory      = flag.Int64("fleet-mib", 0, "the biller's memory in BenchmarkFleet, in place of what suits its sandboxes")
+	fleetOrdinary    = flag.Bool("ordinary", false, "give BenchmarkFleet ordinary blocks, as hosts send below level 3")
 	fleetProfile     = flag.String("fleetprofile", "", "write profiles of BenchmarkFleet's live part to files with this prefix")
 )
 
@@ -42,6 +43,8 @@ func BenchmarkFleet(b *testing.B) {
 	for _, c := range []fleetCase{
 		{name: "short", window: short, every: every},
 		{name: "three-distant", window: short, every: every, distant: true, live: 3 * short},
+		{name: "six-narrow", window: short, every: every, distant: true, live: 6 * short, beside: narrowAndWatched},
+		{name: "outage", window: short, every: every, distant: true, live: 3 * short, beside: narrowAndWatched, outage: 12 * time.Second},
 		{name: "tracked-churn", window: short, every: every, distant: true, tracked: true, life: time.Minute},
 		{name: "shortest", window: 10 * time.Second, every: 3 * time.Second},
 		{name: "short-plain", window: short, every: every, plain: true},
@@ -68,6 +71,7 @@ type fleetCase struct {
 	life     time.Duration // of a sandbox, if it is not 17 minutes
 	byTenant bool
 	absence  time.Duration // for which a host holds the watermark, from the start of the live part
+	outage   time.Duration // for which the cells are down, up to the end of the first live window
 	behind   bool          // whether the live part is a minute long and has all landed, so that the close is the time to catch up
 	killed   time.Duration // if set, the biller is killed so long before the last window ends, and restarted at once
 	frozen   bool          // whether there is a standby, and the leader freezes in its last commit
@@ -83,13 +87,18 @@ func (c fleetCase) cells(b *testing.B, f *fleetClock) (sources []source) {
 	model, pages := traffic.NewModel(w), max(*fleetSandboxes / *sandboxesPerHost / hostsPerPage() / 2, 1)
 	for i := range 2 {
 		served := &fleetCell{fakeCell: fakeCell{id: uint64('a' + i), window: c.window}, fleetClock: f, firstHost: i * pages * hostsPerPage(), pagesPerBeat: pages, tracked: c.tracked}
+		if served.isDown = c.outage > 0; served.isDown {
+			served.absentFrom, served.absentUntil = f.liveFrom.Add(c.window-c.outage), f.liveFrom.Add(c.window)
+		}
 		b.Cleanup(served.generate(model, int(time.Duration(*sandboxesPerHost)*fleetBeat/c.every)))
 		sources = append(sources, served)
 	}
 	first := sources[0].(*fleetCell)
-	first.absentFrom, first.absentUntil, first.heldTenants = f.liveFrom, f.liveFrom.Add(c.absence), map[string]event.Time{}
-	for _, tenant := range model.Host(0, 1).Confine() {
-		first.heldTenants[tenant] = f.liveFrom
+	if c.absence > 0 {
+		first.absentFrom, first.absentUntil, first.heldTenants = f.liveFrom, f.liveFrom.Add(c.absence), map[string]event.Time{}
+		for _, tenant := range model.Host(0, 1).Confine() {
+			first.heldTenants[tenant] = f.liveFrom
+		}
 	}
 	if c.killed > 0 {
 		first.killAt = billingtest.Start.Add(time.Hour - c.killed)

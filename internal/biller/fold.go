@@ -25,12 +25,14 @@ type folding struct {
 	lives []uint64 // by slot; 0 until the cell has given a page
 	pacer pacer
 
-	announced bool // the first window
+	announced bool       // the first window
+	yielded   event.Time // the end of the last window that yieldToClose has seen
 
 	sampled       event.Time // the lowest watermark, about a second ago
 	sampledAt     time.Time
 	sampledLatest event.Time // the highest time that had been shown by then
 	returnedAt    time.Time  // when a host's backlog was last seen
+	drainedAt     time.Time  // when a fold last found few pages waiting
 }
 
 // feed is the pages that a cell's reader has queued.
@@ -42,6 +44,7 @@ type feed struct {
 
 func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since event.Time) *folding {
 	s := &folding{pass: p, Intake: intake, base: base, since: since, pacer: pacer{window: p.window}, lives: make([]uint64, len(p.pin.Cells))}
+	s.drainedAt = time.Now()
 	for range p.pin.Cells {
 		s.feeds = append(s.feeds, &feed{room: semaphore.NewWeighted(p.queuedEvents()), pages: make(chan *reader.Page, queuedPages)})
 	}
@@ -59,6 +62,9 @@ func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error
 	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
 		p.tails[i].received()
 		if err := losses.note(ctx, page.Notices); err != nil {
+			return err
+		}
+		if err := p.followAmendments(ctx, i, page); err != nil {
 			return err
 		}
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {
@@ -85,6 +91,7 @@ func (s *folding) run(ctx context.Context) error {
 		s.report()
 		s.judgeLevel()
 		s.handOver()
+		s.yieldToClose(ctx)
 		if err := s.makeRoom(ctx); err != nil {
 			return err
 		}
@@ -111,7 +118,8 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 		if s.Reach(i) > horizon {
 			continue
 		}
-		for range len(f.pages) {
+		// It leaves half of the room, so that the next pages are read while these are folded and copied.
+		for left := len(f.pages); left > 0 && weights[i] <= s.queuedEvents()/2; left-- {
 			page := <-f.pages
 			pages[i] = append(pages[i], page)
 			weights[i] += s.weight(page)
@@ -127,14 +135,21 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 			}
 		}
 	}
-	s.LateStepRate = s.pace.rate()
+	if slices.Max(weights) <= s.queuedEvents()/8 {
+		s.drainedAt = time.Now()
+	}
+	s.LateStepRate, s.AbridgeFrom = s.pace.rate(), s.recorder.From()
 	err = s.Take(pages)
 	backlogged = s.returning(pages) || backlogged
 	for i := range pages {
 		count += len(pages[i])
 	}
 	if count > 0 {
-		s.copier.then(func() { s.release(pages, weights) })
+		recycle := s.Recycler()
+		s.copier.then(func() {
+			recycle()
+			s.release(pages, weights)
+		})
 	}
 	return count, backlogged, err
 }
@@ -209,16 +224,22 @@ func (s *folding) report() {
 
 // judgeLevel takes the biller to be level if the watermark is near the latest events, and does not race.
 func (s *folding) judgeLevel() {
-	const gaining = 125 // percent of the clock's speed
 	const interval, near, racing = time.Second, time.Minute, 5
 	elapsed, low := time.Since(s.sampledAt), s.Low()
 	if elapsed < interval {
 		return
 	}
 	s.level.Store(s.Latest() < low.Add(near) && s.sampled != event.Unset && low.Sub(s.sampled) < racing*elapsed)
-	s.Behind = s.Bytes() >= largeBook && s.Latest().Sub(s.sampledLatest) > elapsed*gaining/100
+	s.Behind = s.Bytes() >= largeBook && isBehind(s.Latest().Sub(s.sampledLatest), elapsed, time.Since(s.drainedAt))
 	s.sampledLatest = s.Latest()
 	s.sampled, s.sampledAt = low, time.Now()
+}
+
+// isBehind judges a biller that has read so far in some time, and whose pages have been queueing for so long. One with
+// little CPU to spare gains too slowly for that to show. One that keeps up has pages queueing while it bills a long slice.
+func isBehind(read, elapsed, queueing time.Duration) bool {
+	const gaining, longestQueue = 125, 20 * time.Second // percent of the clock's speed
+	return read > elapsed*gaining/100 || queueing > longestQueue
 }
 
 // handOver passes on the slices that all cells have sealed, and a part. It does not wait for the closing stage:

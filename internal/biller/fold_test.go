@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -23,7 +24,7 @@ func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 		b := &biller{Config: Config{Memory: DefaultMemory, Log: slog.New(slog.DiscardHandler)}, window: time.Hour, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
 		b.registrars = []*registrar{b.newRegistrar(nil)}
 		p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), wake: make(chan struct{}, 1)}
-		p.tails, p.recorder = p.newTails(), transcript.NewRecorder(1, event.Unset, 0, 0)
+		p.tails, p.recorder = p.newTails(), transcript.NewRecorder(1, fold.NewGrid(b.window, 0, 0), event.Unset, 0, 0)
 		intake, _, err := core.New(core.Config{Names: []string{"c"}, Options: billing.Options{Window: b.window, MaxBytes: b.bookBytes()}}, core.Saved{})
 		testkit.Check(t, err)
 		s := p.newFolding(intake, nil, event.Unset)
@@ -70,4 +71,17 @@ func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 			t.Error("no preview may follow the backlog")
 		}
 	})
+}
+
+// Such a biller must not pause for its closes, or cut short slices.
+func TestBug3960ABillerThatGainsSlowlyIsBehind(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		read, queueing time.Duration
+		behind         bool
+	}{{time.Second, 0, false}, {time.Second, 12 * time.Second, false}, {2 * time.Second, 0, true}, {time.Second, time.Minute, true}} {
+		if isBehind(c.read, time.Second, c.queueing) != c.behind {
+			t.Errorf("%+v is misjudged", c)
+		}
+	}
 }

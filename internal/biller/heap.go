@@ -25,15 +25,14 @@ func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
 		var warnedAt time.Time
-		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		var collector collector
 		for limit, percent := HeapLimit(memory), usual; clock.Sleep(ctx, interval); {
-			metrics.Read(sample)
-			live := int64(sample[0].Value.Uint64())
-			if suits := min(usual, gcPercentAt(live)); suits != percent {
+			live, cost := collector.read()
+			if suits := min(usual, gcPercentAt(live, cost)); suits != percent {
 				percent = suits
 				debug.SetGCPercent(percent)
 			}
-			if needed := heapLimitAt(memory, live); needed != limit {
+			if needed := heapLimitAt(memory, live, cost); needed != limit {
 				limit = needed
 				debug.SetMemoryLimit(limit)
 			}
@@ -61,12 +60,44 @@ func residentBytes() int64 {
 	return int64(stat.ResidentMemory())
 }
 
-// heapLimitAt is HeapLimit, unless that leaves a live heap less than an eighth to grow by between collections.
-func heapLimitAt(memory, live int64) int64 { return max(HeapLimit(memory), live+live/8) }
+// growthFor is how much a heap should grow by between collections that each cost so much CPU.
+// Sandboxes have no pointers, but each host has dozens, so with 100,000 hosts a collection costs seconds.
+func growthFor(cost time.Duration) int64 {
+	const perSecond = 2 << 30
+	return int64(cost.Seconds() * perSecond)
+}
 
-// gcPercentAt lets a large heap grow by only 768 MiB or a sixth between collections. It has few pointers, so those cost little. The
-// biller then uses the same pages again, and does not fill its limit with garbage. On some machines a fresh page is very slow.
-func gcPercentAt(live int64) int {
-	const growth = 768 << 20
-	return int(max(100*growth/max(live, 1<<20), 100/6))
+// heapLimitAt is HeapLimit, unless that leaves a live heap less than an eighth to grow by between collections.
+// A large heap gets up to a quarter, if its collections are costly.
+func heapLimitAt(memory, live int64, cost time.Duration) int64 {
+	const large = 1 << 30
+	growth := live / 8
+	if live >= large {
+		growth = min(max(growth, growthFor(cost)), live/4)
+	}
+	return max(HeapLimit(memory), live+growth)
+}
+
+// gcPercentAt lets a large heap grow by only 768 MiB or a sixth between collections, while those cost little. The biller then
+// uses the same pages again, and does not fill its limit with garbage. On some machines a fresh page is very slow.
+func gcPercentAt(live int64, cost time.Duration) int {
+	const leastGrowth = 768 << 20
+	return int(max(100*max(leastGrowth, growthFor(cost))/max(live, 1<<20), 100/6))
+}
+
+// collector follows the garbage collector.
+type collector struct {
+	cycles uint64
+	spent  float64 // seconds of CPU, in those
+	cost   time.Duration
+}
+
+// read returns the live heap, and the CPU time of one collection, both as of the last.
+func (c *collector) read() (live int64, cost time.Duration) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}}
+	metrics.Read(samples)
+	if cycles, spent := samples[1].Value.Uint64(), samples[2].Value.Float64(); cycles > c.cycles {
+		*c = collector{cycles, spent, time.Duration((spent - c.spent) / float64(cycles-c.cycles) * float64(time.Second))}
+	}
+	return int64(samples[0].Value.Uint64()), c.cost
 }

@@ -1,9 +1,11 @@
 package biller
 
 import (
+	"context"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // This file keeps other work out of a close's way.
@@ -38,4 +40,19 @@ func leavesNoTime(bytes int64, now event.Time, window time.Duration) bool {
 	const nanosPerByte, lastSlices = 6, 3 * time.Second
 	elapsed := now.Sub(now.Window(window))
 	return bytes >= largeBook && elapsed > window/3 && window-elapsed < time.Duration(bytes)*nanosPerByte+lastSlices
+}
+
+// yieldToClose stops the folding while a large book's window is billed and committed, since the next window's events would take a third
+// of the cores and half of the link. Live usage is that much older meanwhile. A biller that is behind has no time to spare.
+func (s *folding) yieldToClose(ctx context.Context) {
+	const longest, step = 4 * time.Second, 5 * time.Millisecond
+	end := event.Time(s.queuedThrough.Load())
+	if end == s.yielded {
+		return
+	}
+	if s.yielded = end; s.BookBytes() < largeBook || s.Behind || s.Latest() > end.Add(longestHush) {
+		return
+	}
+	for until := time.Now().Add(min(longest, s.window/8)); event.Time(s.published.Load()) < end && time.Now().Before(until) && clock.Sleep(ctx, step); {
+	}
 }

@@ -41,7 +41,7 @@ func killedBefore(t *testing.T, config Config, h billingtest.History, end event.
 }
 
 func TestTheStreamsTellOfAWindowsTranscriptUntilItIsCommitted(t *testing.T) {
-	w := &writer{ctx: t.Context(), changed: make(chan struct{})}
+	w := &writer{biller: &biller{Config: Config{Memory: DefaultMemory}}, ctx: t.Context(), changed: make(chan struct{})}
 	waiting, next := &transcript.Progress{From: minute(0)}, &transcript.Progress{From: minute(1)}
 	w.keptThrough.Store(int64(minute(0)))
 	w.addTranscript(nil, waiting)
@@ -77,16 +77,18 @@ func inSteps(c *fakeCell, watermarks ...event.Time) *fakeCell {
 }
 
 // A late change needs renews that the leader's saved book hides, and that the standby still has.
-func TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews(t *testing.T) {
+func TestBug3520AStandbyKeepsTheRenewsThatALateChangeNeedsOfTheLeadersSavedBook(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := withLargeState(script("a 0 claim lease=30 size=1" + renews("a", 2, 110) + "; a 77 renew size=8 at=118"))
 		config, saved := tempDB(t), minute(1).Add(55*time.Second)
 		db := testkit.Must(billdb.Open(t.Context(), config.DB))
 		defer db.Close()
+		killed, pool := tempDB(t), testkit.Must(sql.Open("sqlite", config.DB))
+		defer pool.Close()
 		config.OnCommitted = func(w *core.Window) {
-			if last := testkit.Must(db.Load(t.Context())).Last(); w.End == minute(2) && last.Transcript != nil {
-				t.Errorf("a restart would need the cell's events from before %v", last.AsOf)
+			if w.End == minute(2) {
+				testkit.Must(pool.Exec("VACUUM INTO $1", killed.DB))
 			}
 		}
 		start := func() *member {
@@ -105,6 +107,11 @@ func TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews(t 
 		standby.allow(minute(2))
 		standby.await(t, minute(2))
 		standby.stop()
+		if loadWithoutCells(t, killed.DB).Transcript == nil {
+			t.Error("the close has waited for a save")
+		}
+		billSources(t, killed, []source{lacking{cellsOf(h, 1)[0], minute(2)}}, h.End)
+		checkBills(t, killed.DB, h, billingtest.Start)
 	})
 }
 
@@ -148,5 +155,66 @@ func TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader(t *testing.T) {
 	}
 	if t.Log(joined); joined[true] == 0 || joined[false] == 0 {
 		t.Error("too few transcripts were joined")
+	}
+}
+
+// The window has four legs, so a very large book's transcript has all of it, and any other's only the last 25 s.
+func TestTheCloseOfAVeryLargeBookNeedsNoSaveAtItsEve(t *testing.T) {
+	t.Parallel()
+	for veryLarge, legsSinceSave := range map[int64]int{1: 4, 0: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			const leg, window = 25 * time.Second, 100 * time.Second
+			at := func(legs int) event.Time { return minute(0).Add(time.Duration(legs) * leg) }
+			h, config := withLargeState(billingtest.Parse("a 0 claim lease=60 size=1"+renews("a", 20, 190), window)), tempDB(t)
+			h.End, config.veryLargeBook = at(8), veryLarge
+			config.OnCommitted = func(w *core.Window) {
+				if last := loadWithoutCells(t, config.DB); w.End == h.End && (last.Transcript == nil || last.AsOf > at(8-legsSinceSave) || veryLarge == 0 && last.AsOf != at(7)) {
+					t.Errorf("the close has followed a save as of %v", last.AsOf)
+				}
+			}
+			m := startOnCells(t, config, []*fakeCell{inSteps(cellsOf(h, 1)[0], at(4), at(7), at(8))}, at(4))
+			for _, through := range []event.Time{at(7), at(8)} {
+				time.Sleep(500 * time.Millisecond) // in the bubble, so all that can happen by then has
+				m.allow(through)
+			}
+			m.await(t, h.End)
+			m.stop()
+		})
+	}
+}
+
+func TestANewStandbyWaitsForTheLeaderToSaveOrStop(t *testing.T) {
+	t.Parallel()
+	for _, leaderStops := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			h, config := withLargeState(billingtest.Parse("a 0 claim lease=30 size=1"+renews("a", 20, 170), time.Minute)), tempDB(t)
+			h.End, config.replayPerPage = minute(3), time.Hour
+			db := testkit.Must(billdb.Open(t.Context(), config.DB))
+			defer db.Close()
+			start := func(through event.Time) *member {
+				m := startOnCells(t, config, []*fakeCell{inSteps(cellsOf(h, 1)[0], minute(1), minute(2), minute(3))}, through)
+				// By the bubble's clock: long enough to renew an entry in the roster, and too short for the leader to find itself level and save.
+				time.Sleep(300 * time.Millisecond)
+				return m
+			}
+			leader := start(minute(1))
+			leader.allow(minute(2))
+			leader.await(t, minute(2))
+			standby := start(minute(2))
+			if last := testkit.Must(db.Load(t.Context())).Last(); last.Transcript == nil || standby.passes.Load() > 0 {
+				t.Fatalf("with the book saved as of %v, the standby %s", last.AsOf, standby.story())
+			}
+			if leaderStops {
+				leader.stop()
+			}
+			if time.Sleep(10 * time.Second); standby.passes.Load() != 1 || !leaderStops && !standby.standsBy.Load() {
+				t.Fatalf("the standby %s", standby.story())
+			}
+			leader.stop()
+			standby.allow(minute(3))
+			standby.await(t, minute(3))
+			standby.stop()
+			checkBills(t, config.DB, h, billingtest.Start)
+		})
 	}
 }

@@ -1,20 +1,39 @@
 package biller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
 
 // A cell may be destroyed at any moment, and later windows depend on what the closed ones have read. So each commit of
 // whole windows leaves a checkpoint at their end. Mostly that is the last checkpoint, extended by a transcript of
-// the events since. If the transcript lacks some, as in a backlog, or a late event has needed earlier ones,
-// the windows wait until the book itself is saved. So do rows that close early, unless they have no event.
+// the events since. If the book is the smaller of the two, as in a large backlog, the windows wait until the book itself is
+// saved. So do rows that close early, unless they have no event.
+
+const (
+	// leastBook is the fewest bytes that a book counts as. A transcript that is shorter is always worth writing.
+	leastBook = 4 << 20
+	// The book is saved after a close once the transcript is so many times its size, or that of largeBook.
+	// From so many on, the transcript is no longer written, which bounds the database.
+	booksToSave, mostBooks = 1, 3
+)
+
+// saveBytes is about what a save at the window's end would write. A rush of new sandboxes is in the open slices before it is in the book.
+func (c *closing) saveBytes() int64 { return max(c.bookBytes.Load(), c.openBytes.Load(), leastBook) }
+
+// hasPoured reports whether the transcript since the last checkpoint is so many times as long as a book.
+func (c *closing) hasPoured(books, book int64) bool {
+	return c.poured.Load() >= cmp.Or(c.bookCountsAs, max(book, largeBook))*books
+}
 
 // unkept is the windows that wait for the book to be saved.
 type unkept struct {
@@ -34,15 +53,13 @@ func (c *closing) commitWindow(window *core.Window) error {
 	if c.neverSaves {
 		return c.writer.commit(window, nil)
 	}
-	if c.unkept.windows == 0 && c.closer.InLivesOf(c.last) && !c.closer.Book().NeedsSaving() && c.writer.transcriptBytes() <= c.stagedBytes() {
-		if cut, whole := c.flushTranscript(c.last.Through()); whole {
-			ending := c.closer.Ending(cut)
-			c.last = c.last.Extended(ending)
-			return c.writer.commit(window, ending)
-		}
+	if ending := c.flushTranscript(window); ending != nil {
+		c.last = c.last.Extended(ending)
+		c.planSave()
+		return c.writer.commit(window, ending)
 	}
 	if c.unkept.windows == 0 && c.closer.Book().Bytes() >= largeBook {
-		c.Log.Info("a window waits for the state to be saved", "window", window.Start, "for_late_events", c.closer.Book().NeedsSaving())
+		c.Log.Info("a window waits for the state to be saved", "window", window.Start, "for_late_events", window.Finds.Lacking)
 	}
 	c.unkept.add(window)
 	c.tendTranscript() // so that the next window's is written during the save
@@ -50,6 +67,16 @@ func (c *closing) commitWindow(window *core.Window) error {
 		return err
 	}
 	return c.checkpoint()
+}
+
+// planSave has the book saved after the close that is under way, if the transcript is long, or if a large book would be due
+// in the next window. The start of a short window is the time at which a save is furthest from a close.
+func (c *closing) planSave() {
+	book, now := c.closer.Book(), time.Now()
+	soon := book.Bytes() >= largeBook && book.IsEve(book.AsOf) && c.checkpointAt.Before(now.Add(c.window))
+	if (soon || c.hasPoured(booksToSave, c.bookBytes.Load())) && now.Before(c.checkpointAt) && !c.writer.hasStaged() {
+		c.checkpointAt = now
+	}
 }
 
 // maySaveLater reports whether the next window is ready to be billed, and can share a commit with those that wait.
@@ -92,38 +119,56 @@ func (c *closing) retryForUnkept(err error) error {
 	return fmt.Errorf("%w, to close the windows before this failure: %w", errReread, err)
 }
 
-// flushTranscript gives the writer what the recorder holds, if that has every event from a time on.
-func (c *closing) flushTranscript(from event.Time) (cut transcript.Cut, whole bool) {
+// flushTranscript gives the writer the rest of a window's transcript, and returns its Ending. It returns nil if that cannot extend the last checkpoint.
+func (c *closing) flushTranscript(window *core.Window) *core.Ending {
+	if c.unkept.windows > 0 || !c.closer.InLivesOf(c.last) || window.Finds.Lacking {
+		return nil
+	}
 	c.pouring.Lock()
 	defer c.pouring.Unlock()
-	if cut, whole = c.recorder.Flush(from, c.closer.Book().Store().NewFile); whole {
-		c.writer.addTranscript(cut.Pages, nil)
-		c.recorder.Limit(c.stagedBytes()) // now that it has let go of what it held as a standby
+	cut, whole := c.recorder.Flush(c.last.Through(), int(c.saveBytes()), c.closer.Book().Store().NewFile)
+	if !whole {
+		return nil
 	}
-	return cut, whole
+	ending, pages := c.closer.Ending(cut, window)
+	c.store(pages, nil)
+	return ending
 }
 
-// tendTranscript tells the recorder how far the book has come. The transcript is kept only from the eve of a window's end,
-// and not in a stall or a backlog.
+func (c *closing) store(pages []history.Page, progress *transcript.Progress) {
+	for _, page := range pages {
+		c.poured.Add(int64(len(page.Data)))
+	}
+	c.writer.addTranscript(pages, progress)
+}
+
+// tendTranscript tells the recorder how far the book has come. A long window's transcript is kept only for its last leg. A very large
+// book has more, which leaves time for a save that is slow, or that a standby must begin again.
 func (c *closing) tendTranscript() {
+	const veryLargeBook = 4 * largeBook
 	book := c.closer.Book()
-	c.recorder.SkipTo(book.Eve(book.AsOf))
+	c.bookBytes.Store(book.Bytes() + book.Store().StowedBytes())
+	from := book.LastLegs(book.AsOf, fold.MostLegs)
+	if event.Time(c.latest.Load()) >= from && c.saveBytes() < cmp.Or(c.veryLargeBook, veryLargeBook) { // it may grow until then
+		from = book.LastLegs(book.AsOf, 1)
+	}
+	c.recorder.SkipTo(from)
 	if c.standby == nil && c.last != nil {
 		c.recorder.Supply(book.Store().NewFile)
-		c.pourUntil.Store(int64(book.AsOf.Window(c.window).Add(c.window + longestHush)))
 	}
 }
 
 // pourTranscript gives the writer the transcript as it grows, so that little is left for a close. The closing stage
-// cannot do that, since the recorder would overflow during one long slice or checkpoint.
+// cannot do that, since the recorder would overflow during one long slice or checkpoint. It lets the recorder overflow
+// if the database is further behind than a save would take.
 func (c *closing) pourTranscript(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pouring sync.WaitGroup
 	pouring.Go(func() {
 		for c.recorder.AwaitPage(ctx) {
-			if c.latest.Load() <= c.pourUntil.Load() && c.writer.transcriptBytes() <= c.stagedBytes() {
+			if c.writer.takesTranscript(int(c.saveBytes())) && !c.hasPoured(mostBooks, c.saveBytes()) {
 				c.pouring.Lock()
-				c.writer.addTranscript(c.recorder.Pour())
+				c.store(c.recorder.Pour(c.stagedBytes()))
 				c.pouring.Unlock()
 			}
 		}

@@ -14,7 +14,9 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -134,6 +136,27 @@ func TestBug2031LaterBillsNeedNothingOfTheCellsClosedWindows(t *testing.T) {
 	}
 }
 
+// loadWithoutCells loads a database's last checkpoint, and returns that.
+func loadWithoutCells(t *testing.T, dsn string) *core.Checkpoint {
+	db := openDB(t, dsn)
+	session := testkit.Must(db.Load(t.Context()))
+	pin, b := session.Pin(), &biller{Config: Config{Memory: DefaultMemory, ScratchDir: t.TempDir()}}
+	config := core.Config{
+		Names: make([]string, len(pin.Cells)),
+		Options: billing.Options{
+			Window: pin.Window(), MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), TrailBytes: b.trailBytes(), Scratch: b.scratch, Pages: db.Pages(t.Context()),
+			Reread: func(_ int, since event.Time, filter billing.Filter, _ func(billing.Batch) bool) error {
+				return fmt.Errorf("the transcript lacks the events of %+v from %v on", filter, since)
+			},
+		},
+		Billed: func(from, to event.Time) ([]core.Billed, error) { return db.Billed(t.Context(), from, to) },
+	}
+	intake, _, err := core.New(config, session.Saved())
+	testkit.Check(t, err)
+	intake.Discard()
+	return session.Last()
+}
+
 func TestBug2032AReapThatWasBilledOutlivesItsCell(t *testing.T) {
 	t.Parallel()
 	testkit.Slow(t)
@@ -164,6 +187,7 @@ func TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell(t *testing.T) {
 	}
 	billUntilSaved(t, config, cells, minute(5))
 	config = killedAtClose(t, config, h, minute(6))
+	loadWithoutCells(t, config.DB)
 	config.LostCells = []string{second}
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1)[:1], h.End))
 	checkBills(t, config.DB, h, billingtest.Start)

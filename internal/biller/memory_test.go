@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -81,4 +82,30 @@ func TestBug2047MemoryOutsideTheHeapCountsForTheWarning(t *testing.T) {
 	log := new(member)
 	defer LimitHeap(memory, slog.New(slog.NewTextHandler(log, nil)))()
 	testkit.Eventually(t, "a warning", func() bool { return log.hasLogged("cannot stay within --memory") })
+}
+
+func TestBug3960CostlyCollectionsAreMadeRarer(t *testing.T) {
+	t.Parallel()
+	const gib = 1 << 30
+	for _, c := range []struct {
+		memory, live int64
+		cost         time.Duration
+		limit        int64
+		percent      int
+	}{
+		{gib / 2, gib / 2, 2 * time.Second, gib / 16 * 9, 800},
+		{8 * gib, 6 * gib, 200 * time.Millisecond, HeapLimit(8 * gib), 16},
+		{8 * gib, 8 * gib, 200 * time.Millisecond, 9 * gib, 16},
+		{8 * gib, 8 * gib, 2 * time.Second, 10 * gib, 50},
+		{16 * gib, 8 * gib, 2 * time.Second, HeapLimit(16 * gib), 50},
+	} {
+		if limit, percent := heapLimitAt(c.memory, c.live, c.cost), gcPercentAt(c.live, c.cost); limit != c.limit || percent != c.percent {
+			t.Errorf("%+v gives a limit of %d, and %d%%", c, limit, percent)
+		}
+	}
+	var collector collector
+	runtime.GC()
+	if live, cost := collector.read(); live <= 0 || cost <= 0 {
+		t.Errorf("a collection left %d bytes, and cost %v", live, cost)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
@@ -32,13 +33,14 @@ const (
 // cell, the folding stage, the closing stage, the drafting stage and the writer.
 type pass struct {
 	*biller
-	vigil    *vigil.Vigil
-	recorder *transcript.Recorder // see keep.go
-	tails    []*tail              // by slot
-	encoder  transcript.Encoder   // for those
-	copier   copier
-	jobs     chan job // from folding to closing
-	pace     backlogPace
+	vigil      *vigil.Vigil
+	recorder   *transcript.Recorder // see keep.go
+	tails      []*tail              // by slot
+	encoder    transcript.Encoder   // for those
+	copier     copier
+	amendments *amendments
+	jobs       chan job // from folding to closing
+	pace       backlogPace
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
@@ -91,7 +93,13 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 		return err
 	}
 	defer leave()
+	if err := p.awaitSave(ctx, session); err != nil {
+		return err
+	}
 	if err := b.resume(ctx, session, rewind); err != nil {
+		return err
+	}
+	if err := p.loadAmendments(ctx); err != nil {
 		return err
 	}
 	err = p.bill(ctx, session, rewind)
@@ -184,7 +192,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	if saved.Checkpoint != nil {
 		since = max(since, saved.Checkpoint.Through())
 	}
-	p.recorder = transcript.NewRecorder(rand.Int64(), since, p.stagedBytes(), cmp.Or(p.pourBytes, transcript.PageBytes))
+	p.recorder = transcript.NewRecorder(rand.Int64(), fold.NewGrid(p.window, 0, 0), since, 2*p.stagedBytes(), cmp.Or(p.pourBytes, transcript.PageBytes))
 	p.tails = p.newTails()
 	defer func() {
 		for _, t := range p.tails {
@@ -216,6 +224,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		defer intake.Discard()
 		w.newScratch, w.onClosed = closer.Book().Scratch, closer.Book().Committed
 		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
+		intake.AbridgeFrom = since
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
@@ -230,6 +239,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		stages.Go(func() { p.keepTails(reading, w) })
 		stages.Go(func() { p.watchRoom(reading, w) })
 		stages.Go(func() { p.watchProof(reading) })
+		stages.Go(func() { p.makeSubtotals(reading) })
 		stages.Go(func() { p.paceBacklogs(reading, w, intake) })
 		stages.Go(func() {
 			if err := p.changeCloseAt(reading, w); err != nil {
@@ -272,6 +282,7 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 				return p.reread(ctx, cell, since, filter, visit)
 			},
 			Posted: w.posted, History: p.History, Now: func() event.Time { return event.TimeOf(time.Now()) }, CloseAt: p.pin.CloseAt,
+			Amendments: p.amendments.known,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })

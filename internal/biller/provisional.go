@@ -51,9 +51,12 @@ func (d *drafting) run(ctx context.Context) error {
 	const poll = 100 * time.Millisecond
 	var dueAt time.Time
 	rest := previewInterval
+	counts := false // whether the last rows were a large fleet's, made while the biller was level
 	for wasLevel := false; clock.Sleep(ctx, poll); {
 		level := d.level.Load()
-		if level && !wasLevel { // the biller has just caught up, so the last rows' cost does not count
+		// The biller has just caught up, so the last rows' cost does not count. But a large fleet's take
+		// seconds, and it catches up after every election in any cell.
+		if level && !wasLevel && !counts {
 			dueAt = time.Time{}
 		}
 		wasLevel = level
@@ -61,6 +64,7 @@ func (d *drafting) run(ctx context.Context) error {
 			continue
 		}
 		drafts, took, err := d.draft(ctx)
+		counts = level && d.level.Load() && d.book.Bytes() >= largeBook
 		var written int64
 		if err == nil {
 			written, err = query(ctx, d.biller, func(ctx context.Context) (int64, error) { return d.drafter.Set(ctx, drafts) })

@@ -19,7 +19,7 @@ import (
 // and earlier ones. Each producer's order is the same in the new life, and the core skips what it has.
 func (b *biller) readSince(ctx context.Context, i int, since event.Time, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	name := b.pin.Cells[i].Name
-	options.Bare, options.Joined, options.MaxDecoders = true, true, b.decoders()
+	options.Bare, options.MaxDecoders = true, b.decoders()
 	options.Biller = cell.OwnedName(b.Name, b.owner)
 	for back := b.window; ; back *= 2 {
 		resume, err := query(ctx, b, func(ctx context.Context) (billdb.Resume, error) { return b.db.ResumeBy(ctx, since) })

@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,31 @@ func (p *pass) noteStandby(standby bool) {
 	}
 }
 
+// awaitSave lets a biller that will stand by skip a long transcript, since a leader that has one saves its book soon. It waits
+// no longer than billing that transcript would take, or than the leader runs.
+func (p *pass) awaitSave(ctx context.Context, session *billdb.Session) error {
+	const perPage, worthWaiting = 15 * time.Millisecond, 30 * time.Second
+	loaded := session.Last()
+	if loaded == nil {
+		return nil
+	}
+	replay := time.Duration(loaded.TranscriptPages()) * cmp.Or(p.replayPerPage, perPage)
+	if replay < worthWaiting || p.vigil.View().Silent {
+		return nil
+	}
+	p.Log.Info("waiting for the biller that leads to save its state", "at_most", replay)
+	for until := time.Now().Add(replay); session.Last().File == loaded.File && !p.vigil.View().Silent && time.Now().Before(until); {
+		if !clock.Sleep(ctx, vigil.Interval) {
+			return ctx.Err()
+		}
+		if err := p.ask(ctx, func(ctx context.Context) error { return session.Follow(ctx, nil) }); err != nil {
+			return err
+		}
+		p.vigil.Need(session.Last().Files())
+	}
+	return nil
+}
+
 // takeRole returns nil and has the writer lead, unless another biller does.
 func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*standby, error) {
 	if p.vigil.View().Silent || w.session.Leader() == w.session.Name() {
@@ -72,7 +98,6 @@ func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*sta
 		p.noteStandby(false)
 		return nil, nil
 	}
-	p.recorder.Limit(2 * p.stagedBytes()) // its writer holds no transcript
 	p.Log.Info("standing by, as another biller is closing the windows")
 	p.noteStandby(true)
 	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
@@ -157,7 +182,6 @@ func (c *closing) follow() error {
 	}
 	if saved.Checkpoint != nil {
 		c.last = saved.Checkpoint
-		c.closer.Book().NoteSaved(c.last.AsOf, c.last.Through())
 		c.advertiseBase(session.Base())
 	}
 	if !c.closed.Includes(session.Closed()) {

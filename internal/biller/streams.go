@@ -11,7 +11,7 @@ import (
 )
 
 // The writer's pages go to the database on several streams, beside the commits. The transcript goes first, since
-// the next close waits for it, and it has streams that the state's pages never take.
+// the next close waits for it, and it has streams that the state's pages never take. While windows are committed, the state has one stream, and the next window's transcript none.
 const (
 	transcriptStreams = 2
 	// leastBatch is the bytes of the state's pages that are worth a further stream.
@@ -23,6 +23,7 @@ type queuedPage struct {
 	history.Page
 	spooled extent // if its length is not 0, the page's data is there
 	own     bool   // whether that is in writer.own, and not in writer.spool
+	awaited bool   // by a commit
 	stored  bool   // set at last, under the writer's lock
 }
 
@@ -100,9 +101,9 @@ func (q *pageQueue) noteStored(batch []*queuedPage) {
 // dueQueue returns the queue that a free one of so many streams should serve, or nil.
 func (w *writer) dueQueue(streams int) *pageQueue {
 	switch state := &w.state; {
-	case len(w.transcript.waiting) > 0:
+	case len(w.transcript.waiting) > 0 && (!w.closing || w.transcript.waiting[0].awaited):
 		return &w.transcript
-	case len(state.waiting) > 0 && state.streams == 0, state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams:
+	case len(state.waiting) > 0 && state.streams == 0, state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams && !w.closing:
 		return state
 	}
 	return nil
@@ -157,21 +158,31 @@ func (w *writer) gather(batch []*queuedPage) (pages []history.Page, err error) {
 
 // addTranscript queues some pages. The progress, which may be nil, holds once they are stored.
 func (w *writer) addTranscript(pages []history.Page, progress *transcript.Progress) {
+	w.mu.Lock()
+	room := w.stagedBytes() - w.transcript.inMemory
+	w.mu.Unlock()
 	queued := make([]*queuedPage, len(pages))
+	for i, page := range pages {
+		queued[i] = &queuedPage{Page: page}
+		if room -= len(page.Data); room < 0 {
+			if at, err := w.spool.add(w.newScratch, page.Data); err == nil { // or else takesTranscript ends the pouring
+				queued[i].spooled, queued[i].Data = at, nil
+			}
+		}
+	}
 	_ = w.update(w.ctx, nil, func() {
-		for i, page := range pages {
-			queued[i] = &queuedPage{Page: page}
-			w.transcript.add(queued[i])
+		for _, page := range queued {
+			w.transcript.add(page)
 		}
 		w.poured = append(w.poured, pouredProgress{progress, queued})
 	})
 }
 
-// transcriptBytes returns how much of the transcript waits to be written.
-func (w *writer) transcriptBytes() int {
+// takesTranscript reports whether at most so much of the transcript waits to be written, and there is room for more.
+func (w *writer) takesTranscript(most int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.transcript.inMemory
+	return w.transcript.waitingBytes <= most && w.transcript.inMemory <= w.stagedBytes() && w.spool.size() < spoolPerMemory*int(w.Memory)
 }
 
 // awaitTranscript returns a function that waits until the database has the transcript of a checkpoint, which may be nil.
@@ -182,8 +193,13 @@ func (w *writer) awaitTranscript(c *core.Checkpoint) func(context.Context) error
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	pages := slices.DeleteFunc(slices.Concat(w.transcript.taken, w.transcript.waiting), func(page *queuedPage) bool {
-		return !transcript.Has(c.Transcript.Stretches, page.File, page.Last)
+		return !transcript.Has(c.Transcript.Pages(), page.File, page.Last)
 	})
+	if n := len(pages); n > 0 { // and any before them, since they go in order
+		for _, page := range w.transcript.waiting[:slices.Index(w.transcript.waiting, pages[n-1])+1] {
+			page.awaited = true
+		}
+	}
 	return func(ctx context.Context) error {
 		return w.update(ctx, func() bool { return areStored(pages) }, nil)
 	}

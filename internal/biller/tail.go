@@ -33,6 +33,8 @@ type tail struct {
 	mu          sync.Mutex
 	pages       []tailPage // oldest first
 	spooled     int        // so many of them are in scratch files
+	dropped     int        // so many earlier ones have gone
+	tables      tailTables
 	held, bytes int
 	reach       cell.Cursor
 	heardAt     time.Time
@@ -45,12 +47,25 @@ type tailPage struct {
 	file    *spool
 	at      extent
 	latest  event.Time
+	lent    bool // takeIfSilent has given out its content
+}
+
+// tailRoom is for the content of a page, with the usual last batch. A busy biller fills a thousand a second.
+type tailRoom [tailPageBytes + tailPageBytes/4]byte
+
+var tailRooms = sync.Pool{New: func() any { return new(tailRoom) }}
+
+// release lets a later page reuse the memory of one that needs its content no more.
+func (p *tailPage) release() {
+	if !p.lent && cap(p.content) == len(tailRoom{}) {
+		tailRooms.Put((*tailRoom)(p.content[:cap(p.content)]))
+	}
 }
 
 func (p *pass) newTails() (tails []*tail) {
 	for range p.pin.Cells {
 		cells := len(p.pin.Cells)
-		tails = append(tails, &tail{scratch: p.scratch, maxHeld: int(p.Memory/64) / cells, maxBytes: int(p.Memory/2) / cells})
+		tails = append(tails, &tail{scratch: p.scratch, tables: tailTables{}, maxHeld: int(p.Memory/64) / cells, maxBytes: int(p.Memory/2) / cells})
 	}
 	return tails
 }
@@ -76,10 +91,11 @@ func (t *tail) add(batches []billing.Batch) {
 	defer t.mu.Unlock()
 	for i := range batches {
 		if n := len(t.pages); n == t.spooled || len(t.pages[n-1].content) >= tailPageBytes {
-			t.pages = append(t.pages, tailPage{content: make([]byte, 0, tailPageBytes+tailPageBytes/4)})
+			t.pages = append(t.pages, tailPage{content: tailRooms.Get().(*tailRoom)[:0]})
 		}
 		page := &t.pages[len(t.pages)-1]
 		had := len(page.content)
+		page.content = t.tables.add(&batches[i], t.dropped+len(t.pages)-1, page.content)
 		page.content, page.latest = transcript.AppendBatch(page.content, &batches[i]), max(page.latest, batches[i].Highest)
 		t.held, t.bytes = t.held+len(page.content)-had, t.bytes+len(page.content)-had
 	}
@@ -102,6 +118,7 @@ func (t *tail) spool() (err error) {
 		return err
 	}
 	t.spooled, t.held = t.spooled+1, t.held-len(page.content)
+	page.release()
 	page.content, page.file = nil, file
 	return nil
 }
@@ -113,8 +130,9 @@ func (t *tail) dropFirst() {
 		t.spooled, t.bytes = t.spooled-1, t.bytes-page.at.length
 	} else {
 		t.held, t.bytes = t.held-len(page.content), t.bytes-len(page.content)
+		page.release()
 	}
-	t.pages[0], t.pages = tailPage{}, t.pages[1:]
+	t.pages[0], t.pages, t.dropped = tailPage{}, t.pages[1:], t.dropped+1
 }
 
 // skipTo lets go of the first pages that have no event from a time on.
@@ -124,6 +142,7 @@ func (t *tail) skipTo(from event.Time) {
 	for len(t.pages) > 0 && t.pages[0].latest < from {
 		t.dropFirst()
 	}
+	t.tables.dropBefore(t.dropped)
 }
 
 // received notes that the cell has given a page. The cell is not silent while that waits.
@@ -140,15 +159,18 @@ func (t *tail) folded(pages int, reach cell.Cursor) {
 	t.reach, t.heardAt, t.unfolded = reach, time.Now(), t.unfolded-pages
 }
 
-// takeIfSilent returns the pages and their reach, if the cell has fallen silent since they were last taken.
-func (t *tail) takeIfSilent() ([]tailPage, cell.Cursor) {
+// takeIfSilent returns the pages, their tables and their reach, if the cell has fallen silent since they were last taken.
+func (t *tail) takeIfSilent() ([]tailPage, []tailTable, cell.Cursor) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.unstored || t.unfolded > 0 || time.Since(t.heardAt) < cellPatience-pinInterval {
-		return nil, t.reach
+		return nil, nil, t.reach
 	}
 	t.unstored = false
-	return slices.Clone(t.pages), t.reach
+	for i := range t.pages {
+		t.pages[i].lent = true
+	}
+	return slices.Clone(t.pages), t.tables.all(), t.reach
 }
 
 // keepTails stores the tails of silent cells, while the biller leads.
@@ -158,9 +180,9 @@ func (p *pass) keepTails(ctx context.Context, w *writer) {
 			continue
 		}
 		for slot, t := range p.tails {
-			if pages, reach := t.takeIfSilent(); len(pages) > 0 && !p.pin.Cells[slot].Dropped() {
+			if pages, tables, reach := t.takeIfSilent(); len(pages) > 0 && !p.pin.Cells[slot].Dropped() {
 				p.wantsSave.Store(true) // the tail begins where the sealed slices end
-				p.storeTail(ctx, slot, pages, reach)
+				p.storeTail(ctx, slot, pages, tables, reach)
 			}
 		}
 		if time.Since(sweptAt) > time.Minute {
@@ -170,7 +192,7 @@ func (p *pass) keepTails(ctx context.Context, w *writer) {
 	}
 }
 
-func (p *pass) storeTail(ctx context.Context, slot int, pages []tailPage, reach cell.Cursor) {
+func (p *pass) storeTail(ctx context.Context, slot int, pages []tailPage, tables []tailTable, reach cell.Cursor) {
 	var latest event.Time
 	for _, page := range pages {
 		latest = max(latest, page.latest)
@@ -185,6 +207,7 @@ func (p *pass) storeTail(ctx context.Context, slot int, pages []tailPage, reach 
 				return
 			}
 		}
+		yieldTables(slot, tables, yield)
 	}
 	put := func(ctx context.Context) error { return p.db.PutTail(ctx, slot, reach, latest, contents) }
 	if err := p.askWhile(ctx, put, func(error) bool { return unread == nil }); err == nil {
@@ -192,32 +215,46 @@ func (p *pass) storeTail(ctx context.Context, slot int, pages []tailPage, reach 
 	}
 }
 
-// foldLost folds the stored tails of the lost cells. One from another life of its cell could repeat the checkpoint's events.
+// foldLost folds the stored tails of the lost cells. A table follows its blocks, so each tail is read twice.
 func (s *folding) foldLost(ctx context.Context, from *core.Checkpoint) error {
 	for slot, c := range s.pin.Cells {
-		for number := int64(0); c.Lost; number++ {
-			var life uint64
-			page, err := query(ctx, s.biller, func(ctx context.Context) (page []byte, err error) {
-				page, life, err = s.db.TailPage(ctx, slot, number)
-				return page, err
-			})
-			if err != nil {
+		if !c.Lost {
+			continue
+		}
+		tables := storedTables{}
+		if err := s.readTail(ctx, slot, from, tables.learn); err != nil {
+			return err
+		}
+		err := s.readTail(ctx, slot, from, func(batches []billing.Batch) error {
+			if err := s.TakeLost(tables.events(batches)); err != nil {
 				return err
 			}
-			if page == nil || from != nil && from.Lives[slot] != life {
-				break
-			}
-			batches, err := transcript.ReadBatches(page, len(s.pin.Cells))
-			if err == nil {
-				err = s.TakeLost(batches)
-			}
-			if err == nil {
-				err = s.makeRoom(ctx)
-			}
-			if err != nil {
-				return err
-			}
+			return s.makeRoom(ctx)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// readTail visits the batches of each page of a stored tail. One from another life of its cell could repeat the checkpoint's events.
+func (s *folding) readTail(ctx context.Context, slot int, from *core.Checkpoint, visit func([]billing.Batch) error) error {
+	for number := int64(0); ; number++ {
+		var life uint64
+		page, err := query(ctx, s.biller, func(ctx context.Context) (page []byte, err error) {
+			page, life, err = s.db.TailPage(ctx, slot, number)
+			return page, err
+		})
+		if err != nil || page == nil || from != nil && from.Lives[slot] != life {
+			return err
+		}
+		read, err := transcript.ReadPage(page, len(s.pin.Cells))
+		if err == nil {
+			err = visit(read.Batches)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }

@@ -19,13 +19,16 @@ import (
 func TestBug2289ALostCellKeepsWhatWasReadOfItDuringAStall(t *testing.T) {
 	t.Parallel()
 	histories := append(twoCellHistories(6), twoTenants(4, []int{0, 1, 3}, []int{0, 2}))
-	for i, h := range histories {
+	for i, h := range slices.Concat(histories, histories) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				config, cells, middle := tempDB(t), cellsOf(h, 1), middleOf(h)
 				config.ByTenant, config.Memory = i%3 == 2, []int64{DefaultMemory, 256 << 10}[i%2] // the latter spools
 				cells[0].pages = cells[0].pages[:cells[0].sealing(middle)-1]
+				if i >= len(histories) {
+					cells[1].pages = billingtest.Numbered(cells[1].pages, []int{3, 1000}[i%2])
+				}
 				testkit.Check(t, runFor(t, config, cells[0], cells[1]))
 				testkit.Check(t, runFor(t, config, cells[0], destroyed{name: second})) // a restart must not wipe it
 				config.LostCells = []string{second}
@@ -95,7 +98,7 @@ func TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller(t *testing.T) {
 	kept := &tail{pages: []tailPage{{}}, unstored: true}
 	isSilentLater := func() bool {
 		kept.heardAt = time.Now().Add(-time.Hour)
-		pages, _ := kept.takeIfSilent()
+		pages, _, _ := kept.takeIfSilent()
 		return len(pages) > 0
 	}
 	kept.received()

@@ -66,6 +66,7 @@ type writer struct {
 	progress    *transcript.Progress // likewise
 	state       pageQueue
 	spool       spool
+	closing     bool // whether windows are being committed
 	hasClosed   bool // a window or a part
 	leads       bool // until it does, the session is the closing stage's; see standby.go
 	finishing   bool
@@ -174,7 +175,7 @@ func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true
 
 // lead lets the writer begin to commit. It takes the inheritance.
 func (w *writer) lead(left *transcript.Progress) {
-	w.recorder.Inherit(left)
+	w.recorder.Lead(left)
 	w.lastLead.Store(w.session.Lead())
 	_ = w.update(w.ctx, nil, func() { w.leads = true })
 }
@@ -323,6 +324,7 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 	}
 	write.Await = w.awaitTranscript(write.Checkpoint)
 	base, began := w.session.Base(), time.Now()
+	_ = w.update(ctx, nil, func() { w.closing = len(write.Windows) > 0 })
 	err = w.ask(ctx, func(ctx context.Context) error {
 		if len(write.Windows) > 0 {
 			w.renumber(ctx, write)
@@ -333,7 +335,8 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 	if err != nil {
 		return err
 	}
-	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "checkpoint", savesBook, "naming", began.Sub(asked), "took", time.Since(began))
+	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "checkpoint", savesBook, "naming", began.Sub(asked),
+		"staging", max(write.Staged.Sub(began), 0), "took", time.Since(began))
 	if now := w.session.Base(); now != base {
 		w.advertiseBase(now)
 	}
@@ -357,7 +360,7 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
 		w.endings = slices.Delete(w.endings, 0, len(write.Windows))
 		w.unnamed = slices.Delete(w.unnamed, 0, len(unnamed))
-		w.hasClosed = w.hasClosed || len(write.Windows) > 0
+		w.hasClosed, w.closing = w.hasClosed || w.closing, false
 		if savesBook {
 			w.checkpoints = slices.Delete(w.checkpoints, 0, 1)
 		}

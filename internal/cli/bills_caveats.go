@@ -34,10 +34,11 @@ func (l *listing) noteDoubts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := l.noteLosses(ctx, doubts); err != nil {
+	missing, err := l.noteLosses(ctx, doubts)
+	if err != nil {
 		return err
 	}
-	if err := l.notePassed(ctx, doubts.Last); err != nil {
+	if err := l.notePassed(ctx, doubts.Last, missing); err != nil {
 		return err
 	}
 	if len(doubts.Drops) > 0 {
@@ -53,14 +54,15 @@ func (l *listing) noteDoubts(ctx context.Context) error {
 	return nil
 }
 
-// noteLosses says that usage may be missing, unless every lost host has since turned up and been billed.
-func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) error {
+// noteLosses says that usage may be missing, unless every lost host has since turned up and been billed. It returns the
+// losses that stand.
+func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) (missing []billdb.Loss, err error) {
 	if len(doubts.Losses) == 0 {
-		return nil
+		return nil, nil
 	}
 	hosts, err := l.db.LostHosts(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	latest, err := l.db.LastWindow(ctx, l.closed.Whole)
 	billedThrough := l.closedThrough()
@@ -69,11 +71,14 @@ func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) error {
 	}
 	var madeGood event.Time
 	for _, loss := range doubts.Losses {
-		if madeGood = max(madeGood, hosts.MadeGoodAt(loss)); madeGood >= billedThrough {
-			l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses%s",
-				doubts.WindowsWithLosses, doubts.FirstWithLoss, loss.Cell, loss.Host, loss.Reason, l.onceWhole())
-			return err
+		if madeGood = max(madeGood, hosts.MadeGoodAt(loss)); hosts.MadeGoodAt(loss) >= billedThrough {
+			missing = append(missing, loss)
 		}
+	}
+	if len(missing) > 0 {
+		l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses%s",
+			doubts.WindowsWithLosses, doubts.FirstWithLoss, missing[0].Cell, missing[0].Host, missing[0].Reason, l.onceWhole())
+		return missing, err
 	}
 	billedBefore := core.Ceiling(madeGood+1, l.pin.Window())
 	if len(l.pin.CloseAt) > 0 { // they may have been due later
@@ -81,11 +86,11 @@ func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) error {
 	}
 	l.notef("a loss is declared in %d of the windows, but each such host has returned, and the events in its journal have since been billed, in the windows before %v",
 		doubts.WindowsWithLosses, billedBefore)
-	return err
+	return nil, err
 }
 
 // notePassed says so if the range's last window was closed without some hosts, and whether their usage has been billed since.
-func (l *listing) notePassed(ctx context.Context, last *billdb.Window) error {
+func (l *listing) notePassed(ctx context.Context, last *billdb.Window, missing []billdb.Loss) error {
 	if last == nil {
 		return nil
 	}
@@ -94,8 +99,11 @@ func (l *listing) notePassed(ctx context.Context, last *billdb.Window) error {
 		return err
 	}
 	if latest.CompleteThrough >= last.End {
-		l.notef("the windows from %v were closed without some hosts, whose usage has since been billed in later windows. `plimsoll bills --adjustments --from %v` lists it",
-			last.CompleteThrough, last.End)
+		fate := "whose usage has since been billed in later windows"
+		if slices.ContainsFunc(last.Passed, func(p billdb.Passed) bool { return isLost(p, missing) }) {
+			fate = "and not all of those came back. Later windows have only the usage that landed"
+		}
+		l.notef("the windows from %v were closed without some hosts, %s. `plimsoll bills --adjustments --from %v` lists it", last.CompleteThrough, fate, last.End)
 		return nil
 	}
 	hosts := "some hosts"
@@ -105,6 +113,11 @@ func (l *listing) notePassed(ctx context.Context, last *billdb.Window) error {
 	l.notef("amounts may be too high or too low until adjustments follow: the bills are proven only through %v, and the later windows were closed without %s. "+
 		"`plimsoll bills --windows` lists them", latest.CompleteThrough, hosts)
 	return nil
+}
+
+// isLost reports whether one of some losses is of a passed host, or of its whole cell.
+func isLost(p billdb.Passed, losses []billdb.Loss) bool {
+	return slices.ContainsFunc(losses, func(loss billdb.Loss) bool { return loss.Cell == p.Cell && (loss.Host == "" || loss.Host == p.Host) })
 }
 
 // onceWhole qualifies the advice to use --windows, which lacks those that are closed only for some tenants.
@@ -167,8 +180,8 @@ func (l *listing) checkProvisionalReach(drafted, now event.Time) error {
 }
 
 // checkExplained refuses to explain nothing where the range or the tenant's usage is only in open windows.
-func (l *listing) checkExplained(ctx context.Context, stays []billing.Stay) error {
-	if len(stays) > 0 || l.To != event.Unset { // checkRange has covered a range with an end
+func (l *listing) checkExplained(ctx context.Context) error {
+	if l.Sandbox != "" && l.From < l.closedThrough() || l.To != event.Unset { // checkRange has covered a range with an end, and open rows name no sandbox
 		return nil
 	}
 	open, err := l.db.Provisional(ctx)

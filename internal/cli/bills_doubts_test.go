@@ -84,3 +84,28 @@ func TestEveryInterfaceNamesTheSameDoubtsForARange(t *testing.T) {
 		testkit.Check(t, db.Close())
 	}
 }
+
+func TestBug3880APassedHostThatWasLostIsNotSaidToHaveBeenBilled(t *testing.T) {
+	t.Parallel()
+	away := event.Producer{Host: "away", Epoch: 1}
+	for name, c := range map[string]struct {
+		loss   core.Loss
+		billed bool
+	}{
+		"its cell":     {core.Loss{Cell: "c"}, false},
+		"its disk":     {core.Loss{Cell: "c", Loss: cell.Loss{Producer: away}}, false},
+		"another cell": {core.Loss{Cell: "d"}, true},
+		"another host": {core.Loss{Cell: "c", Loss: cell.Loss{Producer: event.Producer{Host: "other", Epoch: 1}}}, true},
+	} {
+		path, commit := hourlyDB(t)
+		passing, proving := hourWith(0, "a"), hourWith(1, "a")
+		passing.CompleteThrough, passing.Passed = hourOf(0), []core.Passed{{Cell: "c", Passed: cell.Passed{Producer: away, Bound: hourOf(0)}}}
+		c.loss.From, c.loss.To = hourOf(0), hourOf(2)
+		proving.Losses = []core.Loss{c.loss}
+		commit(passing, proving)
+		_, said := billsSays(t, path, hoursFlags(0, 1))
+		if strings.Contains(said, "has since been billed") != c.billed || strings.Contains(said, "not all of those came back") == c.billed {
+			t.Errorf("with %s lost, it says %q", name, said)
+		}
+	}
+}

@@ -7,6 +7,7 @@ type commands struct {
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run three replicas, an agent and the biller on this machine, until interrupted."`
 
 	Agent   agentCmd        `cmd:"" group:"Services" help:"Run a host's journal and shipper."`
+	Collect collectCmd      `cmd:"" group:"Services" help:"Meter pods or cgroups through the agent. See 'collect kubernetes --help' and 'collect cgroup --help'."`
 	Store   storeCmd        `cmd:"" group:"Services" help:"Run one replica of a cell."`
 	Tally   tallyCmd        `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
 	Rescue  rescueCmd       `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`
@@ -17,6 +18,7 @@ type commands struct {
 	Read    readCmd    `cmd:"" group:"Events and bills" help:"Print or export events."`
 	Windows windowsCmd `cmd:"" group:"Events and bills" help:"List a cell's windows, with their manifests."`
 	Bills   billsCmd   `cmd:"" group:"Events and bills" help:"Print each tenant's usage in the closed windows."`
+	Adjust  adjustCmd  `cmd:"" group:"Events and bills" help:"Void a sandbox's run or credit a tenant, in the next bill."`
 
 	Status  statusCmd       `cmd:"" group:"Operations" help:"Show the replicas, the watermark, who holds it back and what to do about it."`
 	Certs   certsCommands   `cmd:"" group:"Operations" help:"Make a CA and certificates."`

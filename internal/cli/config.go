@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v4"
@@ -14,8 +15,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/yamldoc"
 )
 
-// refuseEmpty keeps an unset shell variable from dropping a flag, such as the filter on a tenant.
-func refuseEmpty(args []string) error {
+// checkArgs keeps an unset shell variable from dropping a flag, such as the filter on a tenant. It also refuses
+// bytes that are not UTF-8, since the parser would replace them, and so name another tenant, meter or file.
+func checkArgs(args []string) error {
 	before := "plimsoll"
 	for _, arg := range args {
 		if name, value, ok := strings.Cut(arg, "="); ok && strings.HasPrefix(name, "--") {
@@ -23,6 +25,9 @@ func refuseEmpty(args []string) error {
 		}
 		if arg == "" {
 			return fmt.Errorf("the value after %s is empty: give one, or leave it out", before)
+		}
+		if !utf8.ValidString(arg) {
+			return fmt.Errorf("the value after %s is not UTF-8: check your terminal's encoding", before)
 		}
 		before = arg
 	}

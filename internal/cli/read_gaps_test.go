@@ -19,7 +19,7 @@ func TestARangeWithNoStartIsRefusedOnceRetentionHasCutIt(t *testing.T) {
 	r.Dropped.Store(100)
 	askReplica(t, r, 1, "give --from", "read", "--to", early)
 	askReplica(t, r, 1, "give --from", "read", "--to", late)
-	askReplica(t, r, 0, "Wrote", "read", "--to", late, "--cursor", feedtest.Cursor(101).String())
+	askReplica(t, r, 0, "Wrote", "read", "--to", late, "--cursor", feedtest.Cursor(log.OldestAfter(100)).String())
 	askReplica(t, r, 0, "Wrote", "read")
 }
 

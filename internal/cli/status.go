@@ -163,17 +163,28 @@ func printHolders(table io.Writer, holders []survey.Holder, host func(survey.Hol
 	const maxRows = 10
 	fmt.Fprint(table, "\nHELD BY\tEPOCH\tBOUND\tBEHIND\tREASON\t\n")
 	for _, h := range holders[:min(len(holders), maxRows)] {
-		if h.BacklogEvents > 0 {
-			h.Detail = backlogLeft(h.BacklogEvents, h.SecondsLeft)
+		switch left := backlogLeft(h.BacklogEvents, h.SecondsLeft); {
+		case h.BacklogEvents == 0:
+		case h.Cause == cell.CauseBacklog || h.Detail == "":
+			h.Detail = left
+		default: // the store may be what keeps the events out
+			h.Detail += "; " + left
 		}
 		if h.Passed {
 			h.Detail = strings.TrimSuffix("passed; "+h.Detail, "; ")
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", host(h), h.Epoch, h.Bound, roughly(h.Behind), h.Reason, harmless(h.Detail))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", withLabels(host(h), h.Labels), h.Epoch, h.Bound, roughly(h.Behind), h.Reason, harmless(h.Detail))
 	}
 	if len(holders) > maxRows {
 		fmt.Fprintf(table, "and %d more, which --json lists\n", len(holders)-maxRows)
 	}
+}
+
+func withLabels(name string, labels cell.Labels) string {
+	if labels == "" {
+		return name
+	}
+	return fmt.Sprintf("%s [%s]", name, harmless(string(labels)))
 }
 
 // printRemedies gives one for the first holder with each cause, as the others' are alike.

@@ -24,10 +24,7 @@ type storeCmd struct {
 	MaxBytes   byteSize      `help:"The most that the log may take, such as 500GiB. By default, the whole disk." placeholder:"SIZE"`
 	WitnessDir string        `help:"A directory that is not restored with --dir, for telling a restart from an old disk. By default /run/plimsoll, or one under /dev/shm." placeholder:"DIR"`
 	SwapAfter  time.Duration `help:"How long a voter must be dead before this replica, as leader, gives its vote to a spare." default:"1m"`
-	// PackAlone saves about a quarter of the bytes between replicas. It is off because every replica then spends the CPU and
-	// memory of packing, the leader too. Turn it on where traffic between zones is charged for. See journal/510-one-replica-packs.md.
-	PackAlone bool `help:"Pack this replica's log here, and copy no packed files from another. It takes more CPU and less network."`
-	RelayFrom int  `help:"How many hosts must be connected before this replica, as a follower, passes on a share of their messages to spare the leader." default:"4000" placeholder:"HOSTS"`
+	RelayFrom  int           `help:"How many hosts must be connected before this replica, as a follower, passes on a share of their messages to spare the leader." default:"4000" placeholder:"HOSTS"`
 	// RetainMin keeps the bills closing when traffic outgrows the disk. It is off because it deletes history that --retain promised.
 	// Turn it on where an archive has the history, or where prompt bills matter more. See journal/436-full-disks.md.
 	RetainMin time.Duration `help:"When the disk is nearly full, drop history older than this that every registered reader has passed. At least 48h. By default, all of --retain is kept and events wait." placeholder:"DURATION"`
@@ -94,7 +91,7 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 		}
 	}
 	return store.Run(ctx, store.Config{
-		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, RetainMin: s.RetainMin, SwapAfter: s.SwapAfter, PackAlone: s.PackAlone,
+		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, RetainMin: s.RetainMin, SwapAfter: s.SwapAfter,
 		RelayFrom: s.RelayFrom, MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log, Probes: s.probes,
 	})
 }

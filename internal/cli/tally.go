@@ -8,6 +8,8 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,10 +20,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billstream"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/fleetpage"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
 	liveusage "github.com/larchpoint/plimsoll/internal/biller/usage"
 	"github.com/larchpoint/plimsoll/internal/biller/witness"
+	stripewitness "github.com/larchpoint/plimsoll/internal/deliver/stripe/witness"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/localuser"
@@ -227,10 +231,19 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, progress)
-	page.From, config.OnStandby = config.From, page.StandsBy
+	var leads atomic.Bool
+	page.From, config.OnStandby = config.From, func(standby bool) {
+		page.StandsBy(standby)
+		leads.Store(!standby)
+	}
 	stream := billstream.NewServer(config.Memory, progress.Waiting)
 	live := liveusage.NewServer(page.Fleet)
-	config.Beside = live.Run
+	live.Cells, config.Beside = config.Cells, func(ctx context.Context, previewer core.Previewer) {
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		serving.Go(func() { stripewitness.Witness{DSN: cmd.DB}.Serve(ctx, leads.Load, c.Log) })
+		live.Run(ctx, previewer)
+	}
 	config.OnOpened = func(db *billdb.DB) {
 		page.Opened(db)
 		stream.Opened(db)

@@ -23,6 +23,7 @@ type absences struct {
 	of         map[target]*absence
 	silent     map[machine]silence
 	taken      map[target]bool // an attempt is under way, whether or not the target is still away
+	due        []target        // as of the last survey, those that have waited longest first
 	watching   bool            // the last survey allowed a rescue
 	seenAt     time.Duration   // and was made then
 }
@@ -72,31 +73,30 @@ func (a *absences) see(v view, now time.Duration) {
 		known.left -= watched
 		still[t] = known
 	}
-	a.of = still
+	a.of, a.due = still, nil
+	for t, absence := range a.of {
+		host, away := a.silent[t.machine()]
+		if absence.left <= 0 && !a.taken[t] && (!away || host.lasted >= a.after) {
+			a.due = append(a.due, t)
+		}
+	}
+	slices.SortFunc(a.due, func(x, y target) int {
+		return cmp.Or(cmp.Compare(a.of[x].left, a.of[y].left), cmp.Compare(a.of[x].bound, a.of[y].bound))
+	})
 }
 
 // lookAway takes a survey that does not allow a rescue.
 func (a *absences) lookAway(v view) {
-	a.watching = false
+	a.watching, a.due = false, nil
 	for m := range v.up {
 		delete(a.silent, m)
 	}
 }
 
-// take returns up to limit targets that are due, those that have waited longest first. Each is not
-// due again until it is put back.
+// take returns up to limit targets that are due. Each is not due again until it is put back.
 func (a *absences) take(limit int) []target {
-	var due []target
-	for t, absence := range a.of {
-		host, away := a.silent[t.machine()]
-		if absence.left <= 0 && !a.taken[t] && (!away || host.lasted >= a.after) {
-			due = append(due, t)
-		}
-	}
-	slices.SortFunc(due, func(x, y target) int {
-		return cmp.Or(cmp.Compare(a.of[x].left, a.of[y].left), cmp.Compare(a.of[x].bound, a.of[y].bound))
-	})
-	due = due[:min(len(due), limit)]
+	due := a.due[:min(len(a.due), limit)]
+	a.due = a.due[len(due):]
 	for _, t := range due {
 		a.taken[t] = true
 	}

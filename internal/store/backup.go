@@ -61,7 +61,7 @@ func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 	if err != nil || retain < 0 {
 		return nil, cell.Errorf(cell.Invalid, `"retain" must be a duration, such as 48h`)
 	}
-	b := new(backup.Checkpoint)
+	b := &backup.Checkpoint{Archivers: map[string]uint64{}}
 	addState, err := onLoop(r.Context(), s, func(clock.Now) (func(*backup.Checkpoint), error) {
 		l, index := s.core.Ledger()
 		b.Clock, b.Watermark, b.Billed, b.BilledDigests = l.Clock(), l.Watermark(), l.Bills().Before, l.BilledDigests()
@@ -74,7 +74,11 @@ func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 			if reader.Name != caller {
 				b.Needed = min(b.Needed, reader.Index)
 			}
+			if reader.Owner == cell.ArchiveOwner {
+				b.Archivers[reader.Name] = l.DefinedFrom(reader.Index)
+			}
 		}
+		b.Retained, b.Needed, b.Recent = l.DefinedFrom(b.Retained), l.DefinedFrom(b.Needed), l.DefinedFrom(b.Recent)
 		return s.replica.Backup()
 	})
 	if err != nil {

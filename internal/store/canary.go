@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 // A host's message waits for a handshake, the poller, the scheduler, memory, a decoder and the loop before the core hears of it. The core
@@ -31,7 +30,7 @@ func (c *canary) crowded() bool {
 // flyCanary runs until ctx ends.
 func (s *server) flyCanary(ctx context.Context) {
 	for clock.Sleep(ctx, s.Net.Beat().Until(canaryEvery)) && s.admission.pass(ctx) == nil && s.replica.CallBehindHosts(ctx, func(clock.Now) {}) == nil {
-		if !link.HandshakesWaiting() && s.poller.Round() < canaryEvery {
+		if !s.Net.HandshakesWaiting() && s.poller.Round() < canaryEvery {
 			s.canary.passed.Store(new(time.Now()))
 		}
 	}

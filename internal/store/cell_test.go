@@ -38,8 +38,13 @@ type testCell struct {
 }
 
 func newCell(t *testing.T, replicas int, base store.Config) *testCell {
-	testkit.Slow(t)
 	t.Parallel()
+	return newLoneCell(t, replicas, base)
+}
+
+// newLoneCell is newCell for a test that needs all the cores, and so runs beside no other.
+func newLoneCell(t *testing.T, replicas int, base store.Config) *testCell {
+	testkit.Slow(t)
 	c := &testCell{T: t, ca: t.TempDir(), stops: make([]func(), replicas)}
 	c.ip = testkit.OwnIP()
 	c.check(certs.NewCA(c.ca, time.Hour))

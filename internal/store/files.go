@@ -22,6 +22,7 @@ func patientFS(ctx context.Context, cfg Config) disk.FS {
 // mendLog looks after the files of a log that takes no writes, as when every host is away.
 func (s *server) mendLog(ctx context.Context) {
 	for clock.Sleep(ctx, s.Net.Beat().Until(mendEvery)) {
+		s.definitions.DropIdle()
 		// A failed log stops the replica at its next write.
 		if err := s.replica.Log().Mend(); err != nil && !errors.Is(err, seglog.ErrFailed) {
 			s.Log.Warn("a deleted file of the log cannot be saved again", "error", err)

@@ -26,8 +26,14 @@ func (h *hostConn) beginIdle(last *wire.Up) {
 	box := h.post.newBox(h.conn, r.write)
 	h.role, r.host.Tell = r, box.put
 	if last.Listens && !last.Hello.GetAsk() {
-		r.stopAnnouncing = h.herald.Listen(func(a *wire.Announcement) { box.put(&wire.Down{Announcement: a}) })
+		r.listen()
 	}
+}
+
+// listen tells the host if this replica leads, now or later.
+func (r *idleRole) listen() {
+	r.stopAnnouncing()
+	r.stopAnnouncing = r.herald.Listen(func(a *wire.Announcement) { r.host.Tell(&wire.Down{Announcement: a}) })
 }
 
 // An idle connection may be silent for months. TCP's keep-alive finds a host that is gone.
@@ -61,10 +67,13 @@ func (r *idleRole) takeNext() (hello *wire.Up, goesOn bool) {
 
 // take returns false if the replica has stopped.
 func (r *idleRole) take(up *wire.Up, release func()) bool {
-	if up.Relayed != nil {
+	switch {
+	case up.Relayed != nil:
 		r.relay.Pass(&r.host, up.Relayed)
-	} else if len(up.Copy) > 0 {
+	case len(up.Copy) > 0:
 		return r.replica.KeepCopy(up.Copy, release)
+	case up.Listens:
+		r.listen()
 	}
 	release()
 	return true

@@ -47,3 +47,18 @@ func TestANewLeaderAnnouncesItselfOnlyToHostsThatListen(t *testing.T) {
 		t.Errorf("a host that does not listen got %v", <-heard[false])
 	}
 }
+
+func TestBug3700ALeaderAnnouncesItselfEachTimeThatItIsAsked(t *testing.T) {
+	c := newCell(t, 1, store.Config{})
+	c.watermark()
+	conn := testkit.Must(c.net(link.Host, "h").Dial(testkit.Context(t), c.addrs[0], wire.ShipService))
+	defer conn.Close()
+	c.check(conn.SetReadDeadline(time.Now().Add(30 * time.Second)))
+	for _, up := range []*wire.Up{{Idle: true, Listens: true}, {Listens: true}, {Listens: true}} {
+		var down wire.Down
+		c.check(conn.Send(up))
+		if c.check(conn.Recv(&down)); down.Announcement == nil {
+			t.Fatalf("%v is answered with %v", up, &down)
+		}
+	}
+}

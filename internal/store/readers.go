@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
@@ -95,7 +96,8 @@ func (s *server) readerProgress(w http.ResponseWriter, r *http.Request) (any, er
 func (s *server) position(text string) (cell.Cursor, error) {
 	id, first := s.identity(), s.replica.FirstIndex()
 	if text == "" {
-		return id.Cursor(first), nil
+		oldest, err := feed.Oldest(source{s.replica, s})
+		return id.Cursor(oldest), err
 	}
 	at, err := cell.ParseCursor(text)
 	if err == nil {

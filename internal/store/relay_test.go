@@ -128,10 +128,9 @@ func (c *testCell) watchLeader(leader string, dials *atomic.Int64, starvedSince 
 }
 
 func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
-	t.Parallel()
 	for _, fault := range []string{"it stops", "hosts cannot reach it", "hosts cannot hear it"} {
 		t.Run(fault, func(t *testing.T) {
-			c := newCell(t, 3, store.Config{RelayFrom: 1})
+			c := newLoneCell(t, 3, store.Config{RelayFrom: 1})
 			starvedSince := watchMachine(t)
 			paths := map[string]*path{c.addrs[0]: {}, c.addrs[1]: {}, c.addrs[2]: {}}
 			dial := func(ctx context.Context, addr string) (net.Conn, error) {

@@ -28,9 +28,6 @@ func addReplicaMetrics(s *server, registry *prometheus.Registry) {
 	counter := func(name, help string, read func() float64) {
 		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, read)
 	}
-	counter("plimsoll_store_packed_files_taken_total", "Packed files copied from another replica, in place of packing them here.", func() float64 {
-		return float64(s.replica.FilesTaken())
-	})
 	counter("plimsoll_store_peer_packets_total", "TCP packets sent to other replicas.", func() float64 {
 		sent, _ := s.replica.Packets()
 		return float64(sent)

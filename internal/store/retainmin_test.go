@@ -34,19 +34,27 @@ func (c *testCell) moveBiller(to cell.Cursor) cell.Cursor {
 	return reader.Cursor
 }
 
-// billAll moves the biller to the end of the last sealed window.
-func (c *testCell) billAll() {
-	c.moveBiller(c.sealed(c.watermark().Watermark.Add(-time.Second)).ToCursor)
+// biller returns a function that moves the biller to the end of the last sealed window.
+// It never asks for a window that it has passed, since retention is free to drop that one.
+func (c *testCell) biller() (billAll func()) {
+	var billed cell.Manifest
+	return func() {
+		if last := c.watermark().Watermark.Add(-time.Second); last >= billed.End {
+			billed = c.sealed(last)
+		}
+		c.moveBiller(billed.ToCursor)
+	}
 }
 
 func TestHistoryGivesWayOnlyOnceItsReaderHasPassedIt(t *testing.T) {
 	c := newCell(t, 3, store.Config{MaxBytes: smallBudget, Retain: time.Hour, RetainMin: time.Millisecond})
 	landed := c.overflow(c.moveBiller(cell.Cursor{}))
+	billAll := c.biller()
 	testkit.Eventually(c, "everything to land", func() bool {
-		c.billAll()
+		billAll()
 		return landed() == overflowingEvents
 	})
-	c.billAll()
+	billAll()
 	time.Sleep(3 * upkeep.RetentionEvery)
 	var status cell.Status
 	if c.get("/v1/status", &status); status.Bytes < smallBudget/3 {
@@ -68,7 +76,8 @@ func TestAFullStoreKeepsItsLeastHistoryAndSaysThatRetainWillNotFit(t *testing.T)
 			c := newCell(t, 1, store.Config{MaxBytes: smallBudget, Retain: retain, RetainMin: least})
 			oldest := c.moveBiller(cell.Cursor{})
 			c.overflow(oldest)
-			c.billAll()
+			billAll := c.biller()
+			billAll()
 			time.Sleep(3 * upkeep.RetentionEvery)
 			c.get("/v1/events?limit=1&cursor="+oldest.String(), nil)
 			var status cell.Status

@@ -116,7 +116,7 @@ func (f *procsFit) wrote(bytes int64) {
 // next takes the cores that were busy during a tick, and whether the tick came late.
 func (f *procsFit) next(busy float64, late bool) int {
 	fewer := max(f.procs*2/3, min(leastProcs, f.most))
-	bulk := f.bulk > 1 // one tick may be only a packed segment
+	bulk := f.bulk > 1 // one tick may be only a stray burst
 	switch {
 	case bulk && f.procs < min(bulkProcs, f.most):
 		f.procs, f.calm = min(bulkProcs, f.most), 0

@@ -16,7 +16,7 @@ import (
 type sessionRole struct {
 	*hostConn
 	host    string
-	session *intake.Session // only on the loop
+	session *intake.Session // only on the loop, and for the welcome
 	paths   *trunk.Session
 	// checker is set before the welcome is sent, and so before the host can send a batch by either path.
 	checker atomic.Pointer[intake.Checker]
@@ -48,8 +48,12 @@ func (h *hostConn) beginSession(hello *wire.Hello) *wire.Down {
 func (r *sessionRole) silence() time.Duration { return shipTimeout }
 
 func (r *sessionRole) takeSmall(up *wire.Up) bool {
-	m, small := r.checker.Load().CheckSmall(up)
-	return small && r.paths.TryReceive(up, func() { r.queue(m, func() {}) })
+	checker := r.checker.Load()
+	m, small := checker.CheckSmall(up)
+	return small && r.paths.TryReceive(up, func() {
+		checker.Pass(m)
+		r.queue(m, func() {})
+	})
 }
 
 func (r *sessionRole) takeNext() (hello *wire.Up, goesOn bool) {
@@ -100,6 +104,7 @@ func (r *sessionRole) send(down *wire.Down) (sent bool) {
 		r.members = down.Welcome.Replicas
 		checker := intake.NewChecker(event.Producer{Host: r.host, Epoch: event.Epoch(down.Welcome.Epoch)}, r.replica.Identity().Window)
 		checker.Reserve, checker.Retain = r.reserve.Load(), r.Retain
+		checker.Resume(r.session)
 		r.checker.Store(&checker)
 	} else if present := r.replica.Status().Replicas; r.answer == nil && !slices.Equal(present, r.members) {
 		down.Replicas, r.members = present, present

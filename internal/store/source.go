@@ -45,7 +45,9 @@ func (s source) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.R
 	return feed.Records(entries), err
 }
 
-func (s source) History() feed.History { return feed.History{Log: s.Log(), Index: s.Index()} }
+func (s source) History() feed.History {
+	return feed.History{Log: s.Log(), Index: s.Index(), Definitions: &s.server.definitions}
+}
 
 func (s source) Registered(owned string) bool {
 	registered, _ := onLoop(context.Background(), s.server, func(clock.Now) (bool, error) { // false once the replica has stopped

@@ -50,7 +50,6 @@ type Config struct {
 	RetainMin  time.Duration // what is kept when space is short; zero if all of Retain is
 	MaxBytes   int64         // zero for the whole disk
 	WitnessDir string        // empty for no witness
-	PackAlone  bool          // as in replica.Config
 	SwapAfter  time.Duration // how long a voter is dead before a spare takes its place; by default, a minute
 	RelayFrom  int           // how many hosts must be connected for this replica to relay; by default, DefaultRelayFrom
 	Net        *link.Net
@@ -77,6 +76,8 @@ type server struct {
 	reserve   atomic.Int64 // the core's, for other goroutines
 	metrics   *metrics
 
+	definitions feed.Definitions
+
 	// archivedAt is the last checkpoint that each archiver has reported. It is used only on the replica's loop.
 	archivedAt map[string]cell.Cursor
 
@@ -93,6 +94,7 @@ type progress struct {
 	droppedBy          string
 	confirmedLife      uint64 // the life that the log has reached, or zero if that is unconfirmed
 	producers, windows int    // in the minimum, and open
+	amendments         int
 }
 
 // Run runs a replica until ctx ends or its disk fails.
@@ -197,12 +199,13 @@ func open(cfg Config) (*server, error) {
 	s.applied(0, nil)
 	s.replica, err = replica.Open(replica.Config{
 		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes, SwapAfter: cfg.SwapAfter, Hosts: s.hostsConnected.Load,
-		PackAlone: cfg.PackAlone, Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
+		Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
 		CPU: func() time.Duration { return usage().cpu },
 	}, s.core)
 	if err != nil {
 		return nil, err
 	}
+	s.core.SetCapacity(s.capacity(free))
 	s.setReserve(s.reserveFor(free))
 	s.metrics = newMetrics(s)
 	return s, nil
@@ -213,10 +216,12 @@ func (s *server) setReserve(bytes int64) {
 	s.core.SetReserve(bytes)
 }
 
-func (s *server) reserveFor(free int64) int64 {
-	budget := free + s.replica.Log().Bytes()
-	return min(budget/4, cmp.Or(s.MaxBytes, budget)/4, maxReserve)
+func (s *server) capacity(free int64) int64 {
+	disk := free + s.replica.Log().Bytes()
+	return min(disk, cmp.Or(s.MaxBytes, disk))
 }
+
+func (s *server) reserveFor(free int64) int64 { return min(s.capacity(free)/4, maxReserve) }
 
 // growReserve follows a disk that has far more room than at the start. It waits until the room has doubled, so that
 // the larger reserve is always free.
@@ -226,6 +231,7 @@ func (s *server) growReserve(ctx context.Context) error {
 		return err
 	}
 	return s.replica.Call(ctx, func(clock.Now) {
+		s.core.SetCapacity(s.capacity(free))
 		if reserve := s.reserveFor(free); reserve >= 2*s.core.Reserve() && 2*reserve <= free {
 			s.setReserve(reserve)
 		}
@@ -251,7 +257,7 @@ func (s *server) applied(_ uint64, e *entry.Entry) {
 	l, _ := s.core.Ledger()
 	p := &progress{
 		watermark: l.Watermark(), cutoff: l.Cutoff(), serving: s.core.Serving(),
-		unconfirmed: l.Unconfirmed(), droppedBy: l.DroppedBy(), producers: len(l.Minimum()), windows: l.OpenWindows(),
+		unconfirmed: l.Unconfirmed(), droppedBy: l.DroppedBy(), producers: len(l.Minimum()), windows: l.OpenWindows(), amendments: len(l.Amendments()),
 	}
 	if !p.unconfirmed {
 		p.confirmedLife = l.Life().GetId()

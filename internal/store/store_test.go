@@ -354,7 +354,7 @@ func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 		return strings.Contains(metrics, "plimsoll_store_events_total 3\n") && strings.Contains(metrics, `plimsoll_store_producers{reason="healthy"} 1`) &&
 			strings.Contains(metrics, `{reader="prometheus"}`)
 	})
-	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/operating/monitoring.md", "docs/reference/metrics.md"} {
+	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/operating/monitoring.md"} {
 		text, err := os.ReadFile("../../" + path)
 		c.check(err)
 		for _, name := range regexp.MustCompile(`plimsoll_store_\w+`).FindAllString(string(text), -1) {

@@ -45,7 +45,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [37](bug-037-a-hung-follower-pinned-retention.md) | store | closed | A follower with a hung disk pinned retention | `TestAFollowerWithAHungDiskServesNobodyAndHoldsNothingBack` |
 | [38](bug-038-a-pause-delayed-an-election.md) | store | closed | A pause delayed an election by over 45 s | `TestAPauseDelaysNoLaterCampaign` |
 | [39](bug-039-a-leader-that-could-not-replicate.md) | store | closed | A leader that could not replicate kept the lead | `TestALeaderThatCannotSendEntriesStepsDown` |
-| [40](bug-040-wide-events-exhausted-a-replica.md) | store | closed | Legal events exhausted every replica | `TestAnOpenSegmentOfWideEventsTakesLittleMemory` |
+| [40](bug-040-wide-events-exhausted-a-replica.md) | store | closed | Legal events exhausted every replica | `TestAnEntryOfWideEventsIsLimitedByWhatItDecodesTo` |
 | [41](bug-041-untaken-replies.md) | store | closed | Untaken replies held memory, and a paused stream a turn | `TestUntakenPartsOfABackupAreFewAndHaveADeadline` |
 | [42](bug-042-removing-a-stranger.md) | store | closed | `cell remove` of an address that was no member succeeded | `TestOnlyAnAddressThatWasAMemberCanBeRemoved` |
 | [43](bug-043-a-recovery-could-not-be-corrected.md) | operating | closed | A recovery's watermark and bills could not be corrected | `TestP7ASlipInARecoveryIsCorrectedAndNothingIsBilledTwice` |
@@ -569,12 +569,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [905](bug-905-a-standby-hid-its-failures.md) | biller | closed | A standby hid its own failures | `TestBug905AStandbyNamesAScratchDirectoryThatFails` |
 | [906](bug-906-the-trail-filled-the-scratch-disk.md) | biller | closed | The trail took scratch space that billing needed | `TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds` |
 | [907](bug-907-a-boot-of-an-ended-life-came-back.md) | biller | closed | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |
-| [915](bug-915-one-sector-lost-a-volume.md) | store | closed | one bad sector lost a whole volume | `TestBug915OneBadSectorNeverLosesAWholeVolume` |
-| [916](bug-916-a-cut-volume-could-not-be-copied.md) | store | closed | a volume that a recovery had cut could not be copied | `TestBug916AVolumeThatWasCutAtItsDamageCanBeCopied` |
+| [915](bug-915-one-sector-lost-a-volume.md) | store | closed | one bad sector lost a whole volume | `TestBug915OneBadSectorLosesTwoChunksAtMost` |
+| [916](bug-916-a-cut-volume-could-not-be-copied.md) | store | closed | a volume that a recovery had cut could not be copied |  |
 | [917](bug-917-the-scrub-skipped-a-table.md) | store | closed | the scrub stopped checking a repaired volume's table | `TestBug917EachScrubMendsTheTableOfAVolumeWhoseFirstChunkWasRepaired` |
-| [918](bug-918-a-repaired-volume-stayed-unpacked.md) | store | closed | a repaired volume stayed unpacked | `TestBug918ALostVolumeIsPackedAgainAfterItsRepair` |
+| [918](bug-918-a-repaired-volume-stayed-unpacked.md) | store | closed | a repaired volume stayed unpacked |  |
 | [919](bug-919-readers-closed-each-others-volumes.md) | store | closed | readers of three volumes closed each other's after every read | `TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead` |
-| [920](bug-920-silence-while-a-volume-opened.md) | readers | closed | a stream fell silent while a volume opened | `TestBug920AStreamHasHeartbeatsWhileAVolumeOpens` |
+| [920](bug-920-silence-while-a-volume-opened.md) | readers | closed | a stream fell silent while a volume opened | `TestBug920AStreamHasHeartbeatsDuringASlowRead` |
 | [925](bug-925-a-time-corrected-past-its-append.md) | checks | closed | a time that was corrected to after its append had no mark | `TestP7AndP9` |
 | [926](bug-926-one-wrong-clock-got-two-shifts.md) | checks | closed | one wrong clock got two shifts | `TestBoots` |
 | [927](bug-927-ids-before-a-welcome-were-never-read.md) | checks | closed | ids that landed just before a welcome were never read | `TestP9` |
@@ -594,7 +594,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [1021](bug-1021-billed-slices-stayed-in-memory.md) | biller | closed | billed slices stayed in memory | `TestBug1021ALargeBatchKeepsNoBilledSliceInMemory` |
 | [1022](bug-1022-an-ignored-renew-is-not-counted.md) | biller | closed | a window's count `ignored` was one too low | `TestP10RowsClosedEarlyAreThoseOfTheWholeWindow` |
 | [1030](bug-1030-a-volume-could-not-be-trimmed.md) | store | closed | 1030: a full disk could not trim a volume | `TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted` |
-| [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | store | closed | 1031: a biller waited for other readers' volumes | `TestBug1031ABillerWaitsForNoOtherReadersVolumes` |
+| [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | store | closed | 1031: a biller waited for other readers' volumes |  |
 | [1050](bug-1050-usage-was-charged-into-the-future.md) | biller | closed | live usage was charged into the future | `TestBug1050AnEventDatedAheadDoesNotChargeTheFuture` |
 | [1051](bug-1051-bills-follow-gave-up-at-its-start.md) | biller | closed | `bills --follow` gave up at its start | `TestBug1051BillsFollowWaitsOutADatabaseThatFailsAtItsStart` |
 | [1065](bug-1065-a-window-closed-again-differently-gave-no-410.md) | biller | closed | a window that closed again with other rows gave no 410 | `TestAFollowerIsToldOfAWindowThatIsClosedAgainWithOtherRows` |
@@ -610,11 +610,11 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [1120](bug-1120-a-stop-that-outlasts-the-calm.md) | checks | closed | a simulated stop outlasts the calm | `TestP11SparesHealthyHosts` |
 | [1130](bug-1130-a-stopped-biller-rewrote-a-rivals-log.md) | biller | closed | a biller that was stopped as it started could corrupt a SQLite database | `TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals` |
 | [1131](bug-1131-closing-one-database-ended-anothers-locks.md) | biller | closed | closing a SQLite database ended the locks of its other users in the process | `TestClosingAFileLeavesTheLocksOfAnother` |
-| [1132](bug-1132-a-recovery-overlooked-the-space-that-it-frees.md) | store | closed | a recovery overlooked the space that it frees | `TestP1ASurvivorSalvagesVolumesThatFollowItsDamage` |
+| [1132](bug-1132-a-recovery-overlooked-the-space-that-it-frees.md) | store | closed | a recovery overlooked the space that it frees | `TestP1ASurvivorSalvagesWhatFollowsItsDamage` |
 | [1133](bug-1133-a-standby-once-did-not-take-over.md) | checks | closed | A standby once did not take over | `TestAStandbyGoesOnWhenItsBillerIsKilledOrFrozen` |
 | [1140](bug-1140-crowded-leaders-gave-way-for-their-own-loss.md) | store | closed | crowded leaders gave way for loss that they caused | `TestBug1140ACrowdedLeaderGivesWayOnlyIfLossDelaysItsCommits` |
 | [1141](bug-1141-queries-kept-a-stalled-cell-from-catching-up.md) | store | closed | queries kept a stalled cell from catching up | `TestBug1141PollersOfAStalledCellLeaveMostOfTheLoopFree` |
-| [1142](bug-1142-a-full-cell-is-slow-to-catch-up.md) | store | **open** | a cell at its limit is slow to catch up after an outage |  |
+| [1142](bug-1142-a-full-cell-is-slow-to-catch-up.md) | store | closed | a cell at its limit is slow to catch up after an outage | `TestAStallAddsLittleToTheLeadersWork` |
 | [1143](bug-1143-stripe-delivery-stands-after-a-lost-state.md) | delivery | closed | delivery to Stripe stood for minutes after a lost state | `TestALostStateStopsAndThenSendsExactlyWhatStripeLacks` |
 | [1150](bug-1150-a-history-decided-which-meter-came-first.md) | trackers | closed | a history decided which meter of one time came first | `TestP9MetersOfOneTimeAreEachBilledOnce` |
 | [1155](bug-1155-stripe-charged-twice-under-a-changed-mapping.md) | delivery | closed | Stripe charged twice after a lost state and a changed mapping | `TestALostStateStopsUnderAChangedMappingUnlessFromIsAfterAllThatWasSent` |
@@ -629,7 +629,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [1183](bug-1183-stripe-got-a-credit-twice.md) | delivery | closed | Stripe got a credit twice after a lost state |  |
 | [1184](bug-1184-from-dropped-held-usage.md) | delivery | closed | setting `from` dropped what a lost state was holding | `TestACreditThatWentInPiecesIsGivenOnceThoughTheStateIsLostOrRestored` |
 | [1185](bug-1185-an-assumed-end-preceded-the-true-one.md) | trackers | closed | an assumed end preceded the true one | `TestBug1185AChangeWhileTheTrackerStartsIsBilledFromItsOwnTime` |
-| [1190](bug-1190-a-recovery-gave-up-on-a-working-survivor.md) | store | closed | a recovery gave up on a survivor that was at work | `TestP1ASurvivorSalvagesVolumesThatFollowItsDamage` |
+| [1190](bug-1190-a-recovery-gave-up-on-a-working-survivor.md) | store | closed | a recovery gave up on a survivor that was at work | `TestBug1190ADamagedFileIsNotReadAgainForEachOfItsEntries` |
 | [1191](bug-1191-a-rescue-that-worked-was-reported-as-failed.md) | operating | closed | a rescue that worked was reported as failed | `TestRescueOutlastsAProgramThatHangsFailsOrPrintsNonsense` |
 | [1215](bug-1215-a-delayed-no-preceded-the-stop.md) | trackers | closed | a delayed no preceded the stop |  |
 | [2000](bug-2000-a-second-meter-of-one-time-was-lost.md) | trackers | closed | a second meter of one time was lost | `TestP9MetersOfOneTimeAreEachBilledOnce` |
@@ -732,9 +732,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [2119](bug-2119-the-black-box-proxy-cut-off-a-restarted-replica.md) | checks | closed | the black-box check's proxy cut off a restarted replica |  |
 | [2120](bug-2120-the-black-box-check-forgot-that-grants-outlast-their-flag.md) | checks | closed | two black-box rules forgot that grants outlast their flag |  |
 | [2121](bug-2121-live-usage-claimed-a-time-that-it-had-not-read.md) | biller | closed | live usage claimed a time that it had not read | `TestBug2121LiveUsageDoesNotPassTheReadingOfTheLastPage` |
-| [2122](bug-2122-a-test-of-packing-assumed-no-election.md) | store | closed | a test of packing assumed that no election comes | `TestTwoReplicasTakeWhatTheThirdHasPacked` |
+| [2122](bug-2122-a-test-of-packing-assumed-no-election.md) | store | closed | a test of packing assumed that no election comes |  |
 | [2123](bug-2123-the-test-of-freezes-outruns-a-slow-preview.md) | biller | closed | under the race detector, the test of freezes outran its previews | `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` |
-| [2124](bug-2124-a-test-missed-unfinished-volumes.md) | store | closed | a test missed unfinished volumes until its store was full | `TestP2CursorsOutlastPackingIntoVolumesAndKillsMeanwhile` |
+| [2124](bug-2124-a-test-missed-unfinished-volumes.md) | store | closed | a test missed unfinished volumes until its store was full |  |
 | [2125](bug-2125-the-check-refused-a-repeat-that-the-manual-allows.md) | checks | closed | the black-box check refused a repeat that the manual allows |  |
 | [2126](bug-2126-the-check-refused-an-overtaken-originals-fork.md) | checks | closed | the black-box check refused the fork of an original that its clone had overtaken |  |
 | [2127](bug-2127-a-recovery-without-bills-forgot-a-resumed-cell.md) | biller | closed | a recovery without the bills forgot that a cell had been resumed |  |
@@ -890,7 +890,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [2368](bug-2368-an-agent-swept-its-own-witnesses.md) | operating | closed | an agent deleted its own witnesses, and then refused to start | `TestOnlyLongUnusedWitnessesOfJournalsAreSwept` |
 | [2369](bug-2369-an-adopter-needed-no-witness.md) | agent | closed | an adopter opened a journal that had lost its witnesses | `TestP1AnAdopterIsRefusedIfTheAgentsDefaultWitnessesAreGone` |
 | [2370](bug-2370-a-full-disk-and-a-restart-refused-the-queue.md) | agent | closed | after a full disk and a restart, the events that had waited were refused | `TestP1EventsThatWaitedForRoomAreTakenAfterARestart` |
-| [2371](bug-2371-a-full-copy-on-write-disk.md) | agent | **open** | a journal on a full copy-on-write disk does not open | `TestAJournalDoesNotOpenOnAFullCopyOnWriteDisk` |
+| [2371](bug-2371-a-full-copy-on-write-disk.md) | agent | closed | a journal on a full copy-on-write disk did not open | `TestP8AHostSaysThatItsDiskHasNoRoomForItsMark` |
 | [2372](bug-2372-a-clone-reaps-a-shared-sandbox.md) | agent | closed | a clone reaps a sandbox that it shares with its running original | `TestP9ACloneLeavesASandboxThatItsOriginalWoke` |
 | [2373](bug-2373-a-quiet-originals-copy-misdates-stops.md) | agent | closed | the copy of a quiet original misdates stops with no mark | `TestP9TheCopyOfAQuietOriginalMarksStopsThatItCannotDate` |
 | [2380](bug-2380-going-back-after-a-full-disk.md) | agent | closed | an agent that went back to 0.4.0 after a full disk billed retries twice | `TestP1EventsThatWaitedForRoomAreTakenAfterARestart` |
@@ -955,10 +955,14 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3016](bug-3016-old-events-are-charged-today.md) | biller | closed | the manual said that history cannot be loaded, and part of it was charged |  |
 | [3017](bug-3017-a-topics-error-was-ignored.md) | delivery | closed | an error in a Kafka topic's settings was ignored | `TestATopicWhoseSettingsDrawAnErrorGetsNoRows` |
 | [3018](bug-3018-six-untruths-on-the-pages.md) | operating | closed | six untruths on the status and fleet pages |  |
+| [3020](bug-3020-reimaged-hosts-held-the-watermark.md) | agent | closed | reimaged hosts held the watermark | `TestBug3020ANewJournalHoldsNoWatermarkWhileItReadsItsIDs` |
+| [3021](bug-3021-power-returns-without-a-replica.md) | store | closed | power returns without one replica, and the cell needs a person | `TestBug3021ACellGoesOnWithoutAMissingClockUnlessOneHasDiffered` |
 | [3022](bug-3022-a-silent-primary-stalled-a-close.md) | biller | closed | a silent primary stalled a close for a minute | `TestBug3022ASilentPrimaryIsLeftOnceAnotherIsPromoted` |
+| [3023](bug-3023-many-held-tenants-stop-by-tenant.md) | store | closed | many held tenants stop `--by-tenant` for all | `TestBug3023AReaderIsToldWhoIsFinalThoughTheHeldTenantsFillSeveralFrames` |
 | [3024](bug-3024-wide-rows-took-gigabytes.md) | biller | closed | `deliver` took gigabytes for wide rows | `TestAPageOfLinesWithManyMetersEndsEarly` |
 | [3025](bug-3025-a-commit-took-22-round-trips.md) | biller | closed | a commit took 22 round trips | `TestBug3025ACommitTakesFewRoundTrips` |
 | [3026](bug-3026-a-close-waited-for-a-whole-checkpoint.md) | biller | closed | a close waited for a whole checkpoint | `TestBug3026TheTranscriptGoesOutDuringACheckpoint` |
+| [3027](bug-3027-a-month-could-not-be-read.md) | biller | closed | one tenant's month took 28 s, and got 503 | `TestSumsEqualWhatWasWritten` |
 | [3028](bug-3028-the-race-detector-held-up-a-reader.md) | readers | closed | a reader's test ran out of time under the race detector | `TestP3AFaultyReplicaCostsAReaderFarBehindOnlyTime` |
 | [3120](bug-3120-a-client-names-a-sandbox-that-its-history-ends.md) | trackers | closed | a client named a sandbox that its own history ended |  |
 | [3140](bug-3140-a-torn-commit-passed-for-damage.md) | agent | closed | a torn commit of several records passed for damage | `TestP1P2P5ThroughCrashesCutsAndClockSteps` |
@@ -988,7 +992,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3404](bug-3404-a-restored-journal-doubled-old-meters.md) | operating | closed | a restored journal doubled the meters of 0.5.0 | `TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease` |
 | [3405](bug-3405-a-crowded-agent-was-slow.md) | agent | closed | an agent with 99,000 sandboxes took five times the CPU | `TestBug3405ALargeHeapHasRoomForGarbage` |
 | [3500](bug-3500-a-live-trail-had-holes.md) | biller | closed | the trail lacked recent events of a slow host | `TestBug3500ALateStopAfterALargeLiveBatchReadsNoCell` |
-| [3520](bug-3520-a-standby-went-by-its-own-last-save.md) | biller | closed | a standby went by its own last save | `TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews` |
+| [3520](bug-3520-a-standby-went-by-its-own-last-save.md) | biller | closed | a standby went by its own last save | `TestBug3520AStandbyKeepsTheRenewsThatALateChangeNeedsOfTheLeadersSavedBook` |
 | [3540](bug-3540-a-busy-biller-took-a-cell-for-silent.md) | biller | closed | a biller that was behind took a cell for silent | `TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller` |
 | [3560](bug-3560-a-future-time-takes-an-earlier-clocks-error.md) | checks | closed | the checker misjudged when a stopped journal last saw its clock | `TestCutoff` |
 | [3561](bug-3561-a-guest-shook-hands-for-ever.md) | checks | closed | a copy whose epoch had left shook hands for ever | `TestCutoff` |
@@ -1002,16 +1006,69 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3642](bug-3642-an-unconfirmed-meter-was-lost-in-an-upgrade.md) | operating | closed | an unconfirmed meter was lost in an upgrade | `TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne` |
 | [3643](bug-3643-an-empty-set-passed-for-a-resize.md) | biller | closed | an empty set passed for a resize | `TestP9WorkedExamples` |
 | [3644](bug-3644-a-restored-state-charged-twice-under-another-mapping.md) | delivery | closed | a restored state charged twice under another mapping | `TestBug3644AStateThatWentBackWithoutTheBillsChargesNothingTwice` |
-| [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | **open** | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |
+| [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | closed | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |
 | [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | closed | a further size of 0 passed for a resize | `TestP9WorkedExamples` |
-| [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |
-| [3660](bug-3660-transcripts-fill-the-database.md) | biller | **open** | transcripts fill the billing database |  |
+| [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | closed | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalMarksAMeterThatItCannotTellFromAnEqualOne` |
+| [3660](bug-3660-transcripts-fill-the-database.md) | biller | closed | transcripts fill the billing database | `TestBug3660TheBookIsSavedBetweenClosesOnceTheTranscriptOutgrowsIt` |
 | [3680](bug-3680-a-marker-with-many-passed-hosts-was-too-large.md) | delivery | closed | a marker with many passed hosts was too large | `TestAMarkerWithManyPassedHostsFitsAndCountsThemAll` |
-| [3700](bug-3700-a-healthy-host-is-passed.md) | store | **open** | the cutoff passes a healthy host that meets a dead replica | `TestCutoffSparesHealthyHosts` |
+| [3700](bug-3700-a-healthy-host-is-passed.md) | store | closed | the cutoff passes a healthy host that meets a dead replica | `TestCutoffSparesHealthyHosts` |
 | [3701](bug-3701-a-false-warning-at-a-change-of-close-at.md) | biller | closed | a change of `--close-at` was logged as a fault | `TestTheCutoffEndsAStallAndAnotherDatabaseGivesTheSameRows` |
 | [3702](bug-3702-a-crawl-began-with-a-replica-down.md) | checks | closed | a crawl began while a replica was down | `TestCutoffSparesHealthyHosts` |
 | [3720](bug-3720-a-lack-of-descriptors-closed-every-connection.md) | access | closed | a lack of descriptors closed every connection | `TestBug3720OnlyAChangedDirectoryNeedsADescriptor` |
 | [3740](bug-3740-a-join-with-bills-decoded-every-sheet.md) | biller | closed | a join with view `bills` decoded every sheet | `TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets` |
-| [3741](bug-3741-a-thawed-biller-leaves-staged-pages.md) | biller | **open** | a biller that was frozen can leave staged pages for good |  |
+| [3741](bug-3741-a-thawed-biller-leaves-staged-pages.md) | biller | closed | a biller that was frozen can leave staged pages for good | `TestBug3741NoPagesAreStagedAfterTheirWindowsCommit` |
 | [3760](bug-3760-a-renewed-biller-kept-its-old-role.md) | store | closed | a renewed biller kept its old role | `TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused` |
-| [3761](bug-3761-a-containers-new-boot-cuts-dated-time.md) | agent | **open** | a container's new boot cuts dated time | `TestBug3761AContainersNewBootCutsNoDatedTime` |
+| [3761](bug-3761-a-containers-new-boot-cuts-dated-time.md) | agent | closed | a container's new boot cuts dated time | `TestBug3761AContainersNewBootCutsNoDatedTime` |
+| [3800](bug-3800-a-refused-numbered-batch-starved-its-host.md) | shipper | closed | a refused numbered batch starved its host | `TestP1ToP8` |
+| [3820](bug-3820-a-retry-did-not-wait-for-a-journal-that-came-back.md) | store | closed | a retry did not wait for a forgotten journal that came back later | `TestCutoff` |
+| [3821](bug-3821-a-lookback-filled-a-small-store.md) | store | closed | a lookback filled a small store | `TestAReturnLargerThanTheStoreDrains` |
+| [3840](bug-3840-a-standby-took-over-from-a-busy-leader.md) | biller | closed | a standby took over from a leader that was writing | `TestBug3840ALeaderThatWritesIsNotSilentThoughItsRenewalsAreHeldUp` |
+| [3841](bug-3841-a-late-event-made-a-close-wait.md) | biller | **open** | one late event made a close wait for the whole state | `TestBug3841ALoadAfterATakeoverReadsNoCell` |
+| [3860](bug-3860-a-full-store-passed-every-host.md) | store | closed | a full store passes every host, window after window | `TestBug3860AFullStoreThatNoCloseCanFreePassesNoHealthyHost` |
+| [3861](bug-3861-an-adoption-filled-a-small-store.md) | store | closed | an adoption during a return fills a small store for good | `TestBug3861AHostThatLeavesWaitsIfTheKnownBacklogsCouldNotFollowIt` |
+| [3880](bug-3880-a-lost-passed-host-was-said-to-be-billed.md) | biller | closed | `bills` said that a lost host's usage had been billed | `TestBug3880APassedHostThatWasLostIsNotSaidToHaveBeenBilled` |
+| [3900](bug-3900-sqlites-checks-read-whole-tables.md) | biller | closed | SQLite's checks read whole tables |  |
+| [3960](bug-3960-a-large-biller-is-slow-to-catch-up.md) | biller | closed | a large biller was slow to catch up | `TestBug3960CostlyCollectionsAreMadeRarer` |
+| [3961](bug-3961-a-starved-full-store-can-pass-max-bytes.md) | store | **open** | a starved, full store can pass `--max-bytes` | `TestP1RetentionDropsSegmentsAndTheCellGoesOn` |
+| [3962](bug-3962-a-simulated-clock-stood-while-lanes-waited.md) | delivery | closed | a simulated clock stood while Stripe's lanes waited | `TestAStripeStateOfRelease4GoesOnToExactInvoices` |
+| [3980](bug-3980-a-changed-label-charged-an-ended-pod.md) | collect | closed | a changed label charged a pod after its end | `TestALabelThatChangesAddsNoTime` |
+| [3981](bug-3981-a-paused-collector-charged-for-its-pause.md) | collect | closed | a paused collector charged a cgroup for the pause | `TestACgroupThatEndsInAPauseIsNotChargedForIt` |
+| [3982](bug-3982-a-lost-book-billed-twice.md) | collect | closed | a collector that lost its state billed twice | `TestAPodKeepsItsTenantThroughALostBook` |
+| [4000](bug-4000-a-stream-never-gave-up.md) | store | closed | a stream never gave up on an entry that no replica could read | `TestBug4000AStreamGivesUpOnReplicasThatOpenItAndCannotGoOn` |
+| [4001](bug-4001-the-archiver-stalls-in-silence-at-damage.md) | archive | closed | the archiver stalls in silence at damage | `TestBug4001TheFirstFailureToReadAWindowIsReported` |
+| [4020](bug-4020-a-void-missed-an-adjustment-of-its-first-window.md) | biller | closed | A void missed an adjustment of its first window | `TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment` |
+| [4021](bug-4021-a-void-missed-a-late-meter-that-a-recovery-lost.md) | biller | closed | A void missed a late meter that a recovery had lost | `TestBug4021AVoidIsRefusedIfARecoveryMayHaveLostALateMeter` |
+| [4022](bug-4022-two-steps-of-the-backup-page-misled.md) | biller | closed | Two steps of the page on backups misled | `TestBug2272ARestoreWithoutBothTablesOfLinesIsRefused` |
+| [4023](bug-4023-a-test-of-the-fleet-page-needed-a-quick-browser.md) | checks | closed | A test of the fleet page needed a quick browser | `TestTheFleetPagePlotsATenantsWindowsAndShowsItsNamesAsText` |
+| [4024](bug-4024-a-repeated-amendment-can-reach-a-receiver-twice.md) | biller | closed | a repeated amendment can reach a receiver twice | `TestBug4024AnAmendmentThatIsRepeatedAfterAllIsRestoredIsChargedOnce` |
+| [4040](bug-4040-the-programs-pages-met-a-peak-of-the-heap.md) | agent | closed | the program's pages met a peak of the heap | `TestTheAgentStaysIn64MiBAtEveryLimit` |
+| [4041](bug-4041-a-frozen-delivery-stopped-the-bills.md) | delivery | closed | a frozen delivery to Stripe stopped the bills | `TestBug4041TheLeadingBillerWritesADeliverysMark` |
+| [4042](bug-4042-a-restart-during-a-reading-holds-the-watermark.md) | agent | closed | a restart during the reading of ids holds the watermark | `TestBug4042ANewJournalThatRestartsInItsReadingTakesNoEventBeforeItsWelcome` |
+| [4060](bug-4060-a-retry-was-billed-twice-and-not-listed.md) | agent | closed | a retry of a lost billed event was not listed | `TestP1ToP8` |
+| [4061](bug-4061-a-retry-landed-before-the-bills.md) | store | closed | a retry landed before the bills could show its first try | `TestBug4061ARetryWaitsForTheBillsThoughNothingShowsAForgottenJournal` |
+| [4062](bug-4062-a-new-archive-lacked-its-first-definitions.md) | archive | closed | a new archive lacked the definitions of its oldest windows | `TestBug4062TheLogOfUnarchivedWindowsHasItsDefinitions` |
+| [4063](bug-4063-glossaries-outgrew-their-limit.md) | store | closed | glossaries outgrew their limit on memory | `TestBug4063GlossariesStayWithinTheirMemoryAsTheyGrow` |
+| [4080](bug-4080-backups-stop-at-the-upgrade.md) | biller | closed | a backup's role could not dump an upgraded database | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
+| [4100](bug-4100-a-relabelled-pod-was-billed-twice.md) | collect | closed | a relabelled pod was billed twice after a lost or restored state | `TestARelabelledPodIsBilledOnceAfterItsBookIsLostOrRestored` |
+| [4101](bug-4101-a-restored-state-counted-cpu-again.md) | collect | closed | a restored state counted CPU time again | `TestSeededRestoresCountNothingAgain` |
+| [4102](bug-4102-a-recent-backup-of-a-collector-relies-on-ids.md) | collect | closed | a recent backup of a collector's state relies on ids | `TestBug4102ARecentBackupCountsNothingAgainOnceItsIDsAreForgotten` |
+| [4110](bug-4110-a-test-asked-for-a-window-that-it-had-passed.md) | store | closed | a test asked for a window that its reader had passed | `TestHistoryGivesWayOnlyOnceItsReaderHasPassedIt` |
+| [4200](bug-4200-the-last-second-of-a-full-disk-never-aged.md) | store | closed | the last second of a full disk's log never aged | `TestAStoreThatOneOldSegmentHasFilledFreesIt` |
+| [4201](bug-4201-a-closing-host-waited-for-its-connections-in-the-wrong-order.md) | agent | closed | a closing host waited for its connections in the wrong order | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
+| [4202](bug-4202-the-replicas-of-a-test-shared-one-slot-for-handshakes.md) | store | closed | the replicas of a test shared one slot for handshakes | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
+| [4220](bug-4220-the-simulator-missed-its-last-term.md) | simulator | closed | the simulator reported no election after a failover | `TestP1ToP8HoldThroughABacklogAndFailovers` |
+| [4221](bug-4221-two-simulated-machines-each-destroyed-a-follower.md) | simulator | closed | two of the simulator's machines each destroyed a follower | `TestSeveralMachinesRunSparesAStandbyAndChurn` |
+| [4222](bug-4222-a-test-forbade-the-mark-of-a-long-absence.md) | trackers | closed | a test forbade the mark that a long absence earns |  |
+| [4223](bug-4223-a-healed-network-delivered-the-damaged-event.md) | agent | closed | a healed network delivered the event that a test had damaged | `TestP11AnUnconfirmedEventThatCannotBeReadIsOwedByNobodyAndItsIDIsForgotten` |
+| [4240](bug-4240-a-state-restored-with-its-journal.md) | collect | closed | a collector's state that was restored with its journal counted again | `TestBug4240ARestoredJournalVouchesForNoState` |
+| [4241](bug-4241-a-renew-a-day-before-its-sandbox.md) | trackers | closed | a tracker renewed a sandbox a day before it began | `TestBug4241ATakeWhoseIDIsForgottenEarlyIsRestatedAtItsOwnTime` |
+| [4260](bug-4260-a-note-of-a-drop-deleted-staged-pages.md) | biller | closed | noting a dropped host deleted a window's staged pages | `TestBug4260PagesAreKeptWhileTheHeadIsLocked` |
+| [4280](bug-4280-a-failover-waited-for-tcps-doubling-timeouts.md) | store | closed | a large cell's failover waited for TCP's doubling timeouts | `TestBug4280AMessageThatIsLostAgainAndAgainIsResentAtASteadyPace` |
+| [4281](bug-4281-a-host-passed-over-a-leader-that-was-well.md) | agent | closed | a host of a large cell passed over a leader that was well | `TestBug4281AHostOfALargeCellGoesBackToASilentLeaderThatIsStillNamed` |
+| [4282](bug-4282-an-overloaded-leader-gave-up-its-relays.md) | store | closed | an overloaded leader gave up its relays | `TestBug4282AHubThatIsSlowItselfKeepsItsRelays` |
+| [4300](bug-4300-a-planted-fault-that-was-true.md) | blackbox | closed | two of the black-box check's planted faults could be true |  |
+| [4360](bug-4360-a-dropped-rack-read-the-whole-log.md) | agent | closed | a dropped rack read the whole log | `TestBug4360ADroppedJournalReadsNoLogForItsOwnLastEvents` |
+| [4361](bug-4361-the-checker-wanted-an-epoch-named-before-it-began.md) | simulator | closed | the checker wanted an epoch named before it began | `TestBug4361OnlyAnEpochThatEnrolledAfterACutNeedNotBeNamedInIt` |
+| [4362](bug-4362-a-trickle-of-backlog-from-each-cell.md) | store | **open** | a trickle of backlog from each cell | `TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare` |
+| [4400](bug-4400-a-long-listing-in-short-windows-stalls-the-biller.md) | biller | **open** | a long listing in short windows stalls the biller | `TestBug4400AListingCostsTheSameForAnyNumberOfWindows` |
+| [4401](bug-4401-a-restored-collector-dropped-its-refused-meters-in-quadratic-time.md) | collect | closed | a restored collector dropped its refused meters in quadratic time | `TestBug4401RefusedMetersAreNotEachGivenAgainWithAllTheOthers` |

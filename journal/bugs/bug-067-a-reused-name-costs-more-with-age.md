@@ -14,10 +14,12 @@
 
 **Third fix.** A name whose whole history of 24 steps or more has been read stays in memory with its last few lives, also while it is reaped. It puts away only [lives that have ended](../442-forgetting-ended-lives.md), so a move, a wake or a slightly late event asks the archive nothing. That knowledge is not saved: after a restart, the first such event reads the past once more.
 
-**What remains.** A collector's reap still fetches and judges the whole past, since it cuts a stay only if its host never ran the name. So does an event that is later than the kept lives, and a move of a name whose lives have no pause between them. And nothing is put away behind a namesake that keeps running in another cell. That cost is linear in the name's history, and `--memory` does not count those steps.
+**Fourth fix.** A collector's reap fetched the whole past, 12 times an hour. It now does so only on the terms that forgetting uses: within a lease of the ended lives, or for a wake in a new cell after one of them was collected. And a round holds only as many long pasts as fit in a sixteenth of the budget, or one. The other names wait for the next pass.
+
+**What remains.** The whole past is read for the first event that needs it after a restart, for an event that is later than the kept lives, and for a few lives after a kept host's reboot. One name's past must fit in memory then. Nothing is put away behind a namesake that keeps running in another cell, or while lives that move follow each other with no pause. Those steps are counted, and are judged again in each slice.
 
 **What failed for moves.** An adopt from another cell was let off the past if it could only go on with a claim that came after all that is put away, and such an adopt closed the old host's stay to repeats. That matched the whole history on 500,000 generated pasts. But the test's name still asked the archive 4 times an hour. Once the claim is put away, the adopt has only a stand-in before it, which says nothing of its instance, so the next life in another cell asks again. The cost still grew with age, and the change was taken out.
 
 **Cost.** A moved event of such a name now reads the archive, where its steps used to be in memory. No format changes.
 
-**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge`, `TestP9BillsAreThoseOfTheNaiveRules/reuses` and `TestALargeRoundLeavesNoScratchSpaceToClear`. The third fix has `TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge` and `TestP9BillsOfMuchReusedNamesAreThoseOfTheNaiveRules`. `TestAReusedNameThatIsCollectedCostsMoreWithAge` shows what remains.
+**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge`, `TestP9BillsAreThoseOfTheNaiveRules/reuses` and `TestALargeRoundLeavesNoScratchSpaceToClear`. The third fix has `TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge` and `TestP9BillsOfMuchReusedNamesAreThoseOfTheNaiveRules`. The fourth has `TestBug67EndedLivesAreReadForTheEventsThatNeedThem` and `TestBug67ARoundHoldsOnlyAsManyLongPastsAsFitInMemory`. `TestAReusedNameThatAlwaysRunsSomewhereCostsMoreWithAge` shows what remains.

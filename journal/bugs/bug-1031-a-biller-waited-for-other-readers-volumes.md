@@ -5,3 +5,7 @@
 **The fix.** The volume that a registered biller has asked for last gets a place as soon as the reads under way end, and keeps it. Other readers share the second place.
 
 **The test.** `TestBug1031ABillerWaitsForNoOtherReadersVolumes`, in package seglog.
+
+That test went with the packer.
+
+**Area.** store

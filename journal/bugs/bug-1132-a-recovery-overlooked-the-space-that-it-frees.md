@@ -1,6 +1,6 @@
 # Bug 1132: a recovery overlooked the space that it frees
 
-**Showed.** `TestP1ASurvivorSalvagesVolumesThatFollowItsDamage` once failed: `cell recover` needed 13 MiB and had 11, under `--max-bytes 16MiB`.
+**Showed.** `TestP1ASurvivorSalvagesWhatFollowsItsDamage` once failed: `cell recover` needed 13 MiB and had 11, under `--max-bytes 16MiB`.
 
 **Cause.** A recovery copies the readable events aside, cuts the log, and lands those events again. It asked for twice their size, although the cut gives back every later segment before the second copy is made. So segments that still waited for a packed file counted against the survivor.
 

@@ -7,3 +7,7 @@
 **Cause.** The test was wrong. An election repeats its whole fill of 80 entries. Each entry's index is also a host's name, which is no text from 128 on. Twice the fill can also end a second segment.
 
 **Fix.** It keeps seven bits of the index, fills in five parts, and passes over a new leader's empty entry. Its volume and assertions are unchanged. It then passed 17 of 17 such runs.
+
+That test went with the packer.
+
+**Area.** store

@@ -18,4 +18,4 @@
 
 **Tried.** A mark for what is left failed two tests of the shipper, because it landed again at a second forced exit.
 
-**How it ended.** Closed as one of [the limits](../../docs/reference/limits.md#five-cases-that-no-evidence-decides). A copy reaps none of those sandboxes, and its exit fails with their names, whether or not it was forced. See `TestBug2353ACopysForcedExitFailsWithTheNamesOfItsOriginalsSandboxes`.
+**How it ended.** Closed as one of [the limits](../../docs/reference/limits.md#cases-that-no-evidence-decides). A copy reaps none of those sandboxes, and its exit fails with their names, whether or not it was forced. See `TestBug2353ACopysForcedExitFailsWithTheNamesOfItsOriginalsSandboxes`.

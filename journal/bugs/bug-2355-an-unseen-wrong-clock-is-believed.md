@@ -10,7 +10,7 @@
 
 **Why no fix can exist.** Suppose that the agent is down from 10:00 to 11:00, and then gets an event dated 10:30. In one history, that is when it happened. In the other it happened at 10:40, under a slow clock that was then put right. The wall clock, the boot-time clock, the journal and the request are the same in both. The first is every healthy restart, whose bill must have no mark. An uptime with the time settles it.
 
-**How it ended.** Closed as one of [the limits](../../docs/reference/limits.md#five-cases-that-no-evidence-decides). The journal records each absence of over `--max-skew`, and marks a bare time that falls in one. A plain event may now give an `uptime`, and then gets the right time and no mark. Once a pause is found, the whole backlog is marked, which replaces a narrower rule. The tests are `TestBug2355…`.
+**How it ended.** Closed as one of [the limits](../../docs/reference/limits.md#cases-that-no-evidence-decides). The journal records each absence of over `--max-skew`, and marks a bare time that falls in one. A plain event may now give an `uptime`, and then gets the right time and no mark. Once a pause is found, the whole backlog is marked, which replaces a narrower rule. The tests are `TestBug2355…`.
 
 A slow clock can also show a time from before the absence. Marking every late time for five minutes after a start would cover that, and was tried. It marked ordinary retries after every reboot, and broke five tests of hosts with right clocks, so that case stays unmarked.
 

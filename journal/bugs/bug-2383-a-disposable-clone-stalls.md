@@ -8,4 +8,4 @@
 
 **Cause.** Both machines gave the same names to different events. Only the log could show which have landed.
 
-**Why it is open.** No fix was tried. Forgetting those events' ids could land them twice, and keeping the ids could confirm them falsely.
+**Why it is open.** Forgetting those events' ids could land them twice, and keeping the ids would confirm a retry falsely once the debt was gone. So a fix has three parts: the journal refuses their retries for as long as it has their ids, its hello says so, and the leader then drops the debt, which marks the bill. That adds rules to copies, for a stall that takes an absence longer than `--retain` and ends with one command. It was not built.

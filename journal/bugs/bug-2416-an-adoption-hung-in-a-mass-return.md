@@ -12,8 +12,6 @@
 
 **Test.** `TestBug2416BatchesThatWaitNeverKeepOutAnAdoption`.
 
-**Not confirmed on real processes.** The tester's script failed in all three runs after the fix, on four overloaded cores. In the two whose logs were read, the adopter's connections timed out, and none was refused for a full queue. It has yet to be run on a quiet machine.
+**On real processes.** With 150 hosts on four busy cores, the three adoptions took 36, 10 and 10 s. The adopter's connections timed out while the cores were overloaded, and it connected again. But the store then filled for good, which is [bug 3861](bug-3861-an-adoption-filled-a-small-store.md).
 
-A second attempt on four busy cores could not tell the builds apart. With 90 hosts, the script passed once both before and after the fix. With 150, it failed once on each, and the adopter's connections timed out on both.
-
-**Why the rest has no test.** The adopter's connections timed out only with 150 hosts on overloaded cores. That depends on the machine's load, so a test would be slow, and would fail only now and then.
+**Open.** Since that fix, an adoption waits again if the return cannot fit behind it. Adoptions one after another then cannot end, in any order, while retention frees only the start of the log. The rescuer runs eight at once.

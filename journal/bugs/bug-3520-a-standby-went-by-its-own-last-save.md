@@ -8,4 +8,6 @@
 
 **Fix.** The book keeps how far back each slice has reached, and compares that with the last save by either biller.
 
-**Test.** `TestBug3520AStandbySavesItsBookIfALateChangeIsAmongTheLeadersSavedRenews`.
+**Since then** the renews that a late change needs go with the transcript, and no save is needed ([bug 3841](bug-3841-a-late-event-made-a-close-wait.md)).
+
+**Test.** `TestBug3520AStandbyKeepsTheRenewsThatALateChangeNeedsOfTheLeadersSavedBook`.

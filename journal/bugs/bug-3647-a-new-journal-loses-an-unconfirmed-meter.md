@@ -4,6 +4,8 @@
 
 **Cause.** The reading that tells two equal meters apart never lands, so the second looks like a retry. Release 0.5.0 had no more to go by.
 
-**Why it stayed open.** Nearly every such match is a true retry, so refusing them would stop each start with an old history. A duplicate saves no event that could carry a mark. The bug ends with the last history of 0.5.0.
+**How it ended.** As one of the [cases that no evidence decides](../../docs/reference/limits.md#cases-that-no-evidence-decides). The meter still counts once. The tracker follows it, in the same append, with an empty `usage` event that is saved only if the journal matched the meter without its reading. That event is marked `guessed`, so the bill lists the sandbox. A journal that has its readings saves no mark.
 
-**Test.** `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne`.
+**Rejected.** Nearly every such match is a true retry, so refusing them would stop each start with an old history, and the daemon could not say which it was.
+
+**Test.** `TestBug3647ANewJournalMarksAMeterThatItCannotTellFromAnEqualOne`.

@@ -8,4 +8,6 @@
 
 **A wrong guess.** That PostgreSQL reclaimed deleted pages too slowly. With its vacuum at full speed the table grew as before, and 19.7 of its 21.8 GB were live. That setting was taken out again.
 
-**Why it stayed open.** The state should be saved once the transcript is a few times its size. But a save still delays a close at this size, so the two must be mended together. Whether the table levels off after five minutes was not seen.
+**Fix.** The transcript is a fifth of the size, the state is saved once the transcript outgrows it, and PostgreSQL truncates both and deletes neither. See [journal 1740](../1740-the-transcript-is-abridged.md) and [1741](../1741-passing-pages-are-truncated.md).
+
+**Tests.** `TestBug3660TheBookIsSavedBetweenClosesOnceTheTranscriptOutgrowsIt`, `TestBug3660ATranscriptThatTheDatabaseIsSlowToTakeWaitsInAScratchFile` and `TestBug3660LargePassingFilesAreReadBackAndLeaveNothingToVacuum`.

@@ -2,12 +2,14 @@
 
 **Area.** store
 
-**Showed.** In 1 of 1,500 seeds of `TestCutoffSparesHealthyHosts`, whose faults strike only replicas and the network. No total is wrong, but a bill names the host and lacks some seconds of its usage.
+**Showed.** In 1 of 1,500 seeds of `TestCutoffSparesHealthyHosts`, whose faults strike only replicas and the network, and in 1 of 100 without its excuse for a host that two replicas left unanswered. No total was wrong, but a bill named the host and lacked some seconds of its usage.
 
-**Cause.** The leader was cut off too briefly to notice. One host left it, and spent 2 s on a replica that did not answer. The leader cannot tell that host from one that is cut off, which it must pass by then.
+**Cause.** The leader was cut off too briefly to notice. One host left it, and spent 2 s on a replica that did not answer. The leader cannot tell that host from one that is cut off, which it must pass by then. By arithmetic, a host of `big-cell` spent 7.4 s on a frozen follower.
 
-**Why it stays open.** The fix is for a host to try two replicas at once, which changes how every host connects. With that, the test can also drop its excuse for a host that two replicas leave unanswered.
+**Fix.** A host [looks around](../1760-looking-around.md) while a replica is silent. The excuse is gone.
 
-**What the test's excuses hide.** Without that excuse, 1 of 100 seeds fails. Without the one for links that lose a fifth of their packets, 10 more of 500 do. With a loss of 5% on every link and no other fault, none of 40 passed a healthy host.
+**Test.** `TestBug3700AHostLooksAroundWhileItsHelloIsUnanswered`, `TestBug3700ALeaderAnnouncesItselfEachTimeThatItIsAsked`, and a planted bug.
 
-**To reproduce.** `go test ./internal/testing/dst -run TestCutoffSparesHealthyHosts -seeds 1 -first 402 -story`. Any change of timing can move that seed, so no test pins it.
+**What the test still excuses.** A link that loses a fifth of its packets can carry nothing for 2.5 s, as one that is cut off does. Without that excuse, 1 of 300 seeds fails, where 10 of 500 did.
+
+**A fault of the simulation.** Seed 1384 then failed, one of 1,500. Its host was cut off from the leader, and waited 2 s on each of two idle connections to replicas that had rebooted. A real machine resets such a connection, and a real host then dials at once. The simulation now does the same.

@@ -1,7 +1,5 @@
 # Bug 3741: a biller that was frozen can leave staged pages for good
 
-**Open.** No test shows it.
-
 **Area.** biller
 
 **Found by** a model that killed and froze two billers, and crashed their PostgreSQL, for 230 windows of a second.
@@ -10,4 +8,8 @@
 
 **Cause**, from reading the code. A commit deletes the other batches of its own windows, but a biller that thaws stages its batch after that. Only that biller then drops it. It cannot if it is killed or its context has ended, and `Session.Write` does not try after `Await` has failed.
 
-**Why it is open.** The fix is for the leader to sweep the unnamed batches of closed windows, without reading the whole table. That has not been tried.
+**Fix.** The statement that stages pages ends by deleting them, unless the head is still the one that their biller knows. It holds the head meanwhile, so pages come either before a commit, which deletes them, or not at all. The leader needs no sweep.
+
+**What is left.** A biller stages a window and dies, and that window then closes with no row because its cell is lost. Those pages stay.
+
+**Test.** `TestBug3741NoPagesAreStagedAfterTheirWindowsCommit`.

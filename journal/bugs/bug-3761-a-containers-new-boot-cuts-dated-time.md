@@ -4,6 +4,10 @@
 
 **Cause.** The journal tells an untracked event's boot by its time. By its uptime, the new boot began before the old one ended, so every time after the agent's last sign of life counts as of the new boot.
 
-**Why it stayed open.** The event's uptime names the right boot, but its record does not keep that, and the list of sandboxes is rebuilt from records. Taking such a boot to begin at the journal's start would charge the outage, with no mark, for a sandbox that was restored earlier.
+**Fix.** An event whose uptime names an earlier boot that the journal saw is of that boot. Its record has a flag that says so, since the list of sandboxes is rebuilt from records.
 
-**Test.** `TestBug3761AContainersNewBootCutsNoDatedTime`.
+**Rejected.** Taking such a boot to begin at the journal's start would charge the outage, with no mark, for a sandbox that was restored earlier. Raising the last sign of life would change how earlier records are replayed.
+
+**Found on the way.** A stop of the earlier boot that followed a forced exit had no mark in a container. The test that compares a container with a machine found that.
+
+**Tests.** `TestBug3761AContainersNewBootCutsNoDatedTime`, `TestBug3761AContainerBillsAsAMachineThatReboots`.

@@ -4,4 +4,4 @@ A volume has parity for its table and two copies of its directory. But the pages
 
 Gaps of 4 KiB now separate those parts, which costs under a thousandth of a large volume. In a file's first 64 KiB the gaps are 512 bytes, so a volume that small can still be lost whole, as a packed segment can. No release has written volumes, so the format changed in place.
 
-`TestBug915OneBadSectorNeverLosesAWholeVolume` spoils each sector in turn. Without the fix, 2 of 81 lose the volume.
+`TestBug915OneBadSectorLosesTwoChunksAtMost` spoils each sector in turn. Without the fix, 2 of 81 lose the volume.

@@ -34,7 +34,8 @@ func (j *Journal) sequelOf(events Events, saved []dedupe.Saved, up event.Time) (
 			continue
 		}
 		unsure, settles := false, true
-		switch wasOff := exit.Fate == running.Rebooted && (!dated || e.Time >= up); {
+		wasOff := exit.Fate == running.Rebooted && (!dated || e.Time >= up && !j.sandboxes.NamesEarlierBoot(e, e.Time))
+		switch {
 		case e.Tracked:
 		case e.Type.IsStop(): // after a reboot, it is dated at the reap or has a Down
 			unsure = !wasOff && saved[i].Time > exit.LeaseEnds && !event.IsAssumed(e.Labels)

@@ -58,7 +58,7 @@ const maxDatingParts = 64
 // parts reports whether an event with such flags needs another record than run's.
 func (c *Commit) parts(ids wal.Flags) bool {
 	mixes := wal.Origin{Flags: c.runIDs | ids}.Mixed() || (ids^c.runIDs)&wal.FlagRemoteTimes != 0
-	return (ids^c.runIDs)&wal.FlagLocalIDs != 0 || mixes && len(c.full) < maxDatingParts
+	return (ids^c.runIDs)&(wal.FlagLocalIDs|wal.FlagEarlierBoot) != 0 || mixes && len(c.full) < maxDatingParts
 }
 
 // add closes the run first if it has reached limit bytes, is by another clock, or treats its ids otherwise.
@@ -160,6 +160,8 @@ func (j *Journal) Refusal() error {
 		return cell.Errorf(cell.Sealed, "the journal of %v is sealed: start the agent with --rejoin to enrol a new epoch", j.Producer())
 	case j.state.Epoch == 0:
 		return cell.Errorf(cell.NotEnrolled, "host %s has not enrolled yet: it must reach the store once before it can save events", j.state.Host)
+	case j.ReadsIDsFirst():
+		return ErrReadingIDs
 	case j.AcksLanded() && j.Level() < level.Tracked:
 		return j.errAckNeedsLevel()
 	case disk.IsFull(j.unsettled):
@@ -268,9 +270,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if j.Level() < level.Named {
 				placed.Down = event.Unset
 			}
-			how.Dating.Estimated = how.Dating.Estimated || unsure || j.isGuessedEnd(e) || after.unsure[i]
+			how.Dating.Estimated = how.Dating.Estimated || unsure || j.isGuessedEnd(e) || after.unsure[i] || e.Hints != nil && e.Hints.MarksPrevious
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
-			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
+			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged|how.Flags, limit)
 			if j.pinned <= j.assigned && j.pins(e) {
 				j.pinned = j.assigned + event.Seq(fresh)
 			}
@@ -314,8 +316,9 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 		a.Screen(w.Queries)
 		for k, q := range w.Queries {
 			n := i + 1 - len(w.Queries) + k
-			if w.Attempts[k].Follows && n > 0 && saved[n-1].Duplicate {
+			if n > 0 && w.Attempts[k].IsLeftOutAfter(saved[n-1]) {
 				saved[n] = saved[n-1]
+				saved[n].Duplicate = true
 				confirmation.noteFollower(n)
 				continue
 			}
@@ -436,9 +439,9 @@ func (j *Journal) listCommit(c *Commit) {
 		if err := block.DecodeBare(c.full[i].Block(), &c.run.Decoded); err != nil {
 			panic("journal: a block that was just encoded cannot be read: " + err.Error())
 		}
-		j.sandboxes.NoteSynced(&c.run.Decoded, cmp.Or(c.full[i].BlindFrom, c.origin.BlindFrom))
+		j.sandboxes.NoteSynced(&c.run.Decoded, cmp.Or(c.full[i].BlindFrom, c.origin.BlindFrom), c.full[i].Flags)
 	}
-	j.sandboxes.NoteSynced(&c.run.Columns, cmp.Or(c.runBy.Spell, c.origin.BlindFrom))
+	j.sandboxes.NoteSynced(&c.run.Columns, cmp.Or(c.runBy.Spell, c.origin.BlindFrom), c.runIDs)
 	j.sandboxes.EndCommit()
 }
 

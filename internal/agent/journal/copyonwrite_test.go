@@ -1,13 +1,16 @@
 package journal
 
 import (
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -44,14 +47,40 @@ func TestP1EventsThatWaitedForRoomAreTakenAfterARestart(t *testing.T) {
 	r.neverAgain(meterAt("unlogged", waited.Add(-time.Second)))
 }
 
-func TestAJournalDoesNotOpenOnAFullCopyOnWriteDisk(t *testing.T) {
-	r := newRig(t, 1)
-	r.save(renews(1)...)
-	r.disk.Kill()
-	r.denyOverwrites("")
-	_, err := Open(r.options, r.now)
-	if err != nil && !disk.IsFull(err) {
-		t.Fatal(err)
+func TestBug2371AJournalOpensAndRaisesItsBoundOnAFullCopyOnWriteDisk(t *testing.T) {
+	const reserve = 4 << 20
+	for _, restarts := range []bool{false, true} {
+		r := newRig(t, 1)
+		reopen := func() {
+			r.disk.Kill()
+			r.options.FS = disk.WithReserve(r.disk, r.options.Dir)
+			r.reopen()
+		}
+		reopen()
+		r.save(renews(1)...)
+		r.disk.SetCapacity(r.disk.Used())
+		var spent atomic.Bool // until then, even an overwrite finds no room
+		r.disk.SetHook(func(op memdisk.Op, path string) error {
+			spent.CompareAndSwap(false, op == memdisk.OpRemove && filepath.Base(path) == disk.ReserveName)
+			if op == memdisk.OpWrite && !spent.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		if restarts {
+			reopen()
+		}
+		r.pass(time.Minute)
+		if bound := testkit.Must(r.Bound(r.Saved().Seq)); r.now.Wall.Sub(bound) > time.Second {
+			t.Errorf("the bound is %v behind", r.now.Wall.Sub(bound))
+		}
+		if _, err := r.try(renews(1)...); cell.CodeOf(err) != cell.JournalFull {
+			t.Errorf("an append that would take the reserve's room gives %v", err)
+		}
+		r.disk.SetCapacity(r.disk.Used() + 3*reserve)
+		r.save(renews(1)...)
+		if kept := testkit.Must(disk.ReadFile(r.disk, filepath.Join(r.options.Dir, disk.ReserveName))); len(kept) != reserve {
+			t.Errorf("the new reserve has %d bytes", len(kept))
+		}
 	}
-	testkit.KnownBug(t, 2371, err)
 }

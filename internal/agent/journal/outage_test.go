@@ -3,6 +3,7 @@ package journal
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -173,9 +174,6 @@ func TestBug3640TimeAroundARebootIsChargedOrMarked(t *testing.T) {
 				r.save(about(event.Renew, "sb"))
 				r.pass(time.Second)
 				r.save(about(event.Reap, "sb"))
-				if agent == "in a container" { // whose boots overlap, so that the stop may be of either
-					c.marks = 1
-				}
 				if got := r.chargedTimes(r.Saved().Seq)["sb"]; got > ran || (got == ran) != (c.marks == 0) {
 					t.Errorf("agent %s, lease %v, %+v: %v are charged as %v", agent, lease, c, ran, got)
 				}
@@ -219,7 +217,71 @@ func TestP9ADaemonThatDatesWhatItMissedGetsNoMarkAfterAReboot(t *testing.T) {
 }
 
 func TestBug3761AContainersNewBootCutsNoDatedTime(t *testing.T) {
-	testkit.KnownBug(t, 3761, followManualAfterAReboot(t, true))
+	testkit.Check(t, followManualAfterAReboot(t, true))
+}
+
+// Sandboxes outlive their agent, and their daemon later dates what it missed. The same story runs on a machine that reboots, and
+// in a container. The journal is killed between appends, so that its list comes from its records.
+func TestBug3761AContainerBillsAsAMachineThatReboots(t *testing.T) {
+	type outcome struct {
+		charged map[string]time.Duration
+		marks   []string
+	}
+	tell := func(seed uint64, kernelStaysUp bool) (o outcome) {
+		r, random, names := newLevelled(t, cell.HighestLevel), rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c"}
+		for _, name := range names {
+			r.save(claimFor(name, 5*time.Minute, false))
+		}
+		if random.IntN(3) == 0 {
+			_, err := r.ReapAll(r.now)
+			r.must(err)
+			r.exits = append(r.exits, r.Saved().Seq)
+		}
+		r.disk.Crash()
+		var events []event.Event
+		say := func(kinds ...event.Type) {
+			r.elapse(10 * time.Second)
+			for _, name := range names {
+				if i := random.IntN(len(kinds) + 1); i < len(kinds) {
+					events = append(events, r.withUptime(about(kinds[i], name)))
+				}
+			}
+		}
+		say(event.Renew)
+		say(event.Renew, event.Hibernate)
+		if r.elapse(time.Hour); !kernelStaysUp {
+			r.now.Boot = time.Second
+		}
+		r.options.BootID += "+"
+		say(event.Wake, event.Renew) // before the agent is up
+		r.elapse(time.Second)
+		r.reopen()
+		r.pass(0)
+		say(event.Renew)
+		for some := range slices.Chunk(events, 1+random.IntN(6)) {
+			if r.save(some...); random.IntN(2) == 0 {
+				r.disk.Kill()
+				r.reopen()
+				r.pass(0)
+			}
+		}
+		for _, name := range names {
+			r.save(r.withUptime(about(event.Reap, name)))
+		}
+		shipped, _ := r.shipped(0)
+		for _, e := range shipped {
+			if e.Guessed {
+				o.marks = append(o.marks, fmt.Sprint(e.Sandbox, e.Type, e.Time, e.Down))
+			}
+		}
+		o.charged = r.chargedTimes(r.Saved().Seq)
+		return o
+	}
+	for seed := range uint64(200) {
+		if got, want := tell(seed, true), tell(seed, false); !reflect.DeepEqual(got, want) {
+			t.Fatalf("seed %d: a container has %v, and a machine %v", seed, got, want)
+		}
+	}
 }
 
 // A forced exit says when the sandbox ended. With no wake, nothing says when it was restored.

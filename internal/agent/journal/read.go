@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -17,8 +18,33 @@ type Batch struct {
 	End   Position
 	Block []byte
 
+	merged *wal.Buffer // in place of Block
 	clues  clue.Set
 	unsure []clue.Key // of the events whose records do not say who dated them
+}
+
+// Unencoded returns the events of a batch from Shippable that has no Block yet, or else nil. Encode or Release must follow.
+func (b *Batch) Unencoded() *event.Columns {
+	if b.merged == nil {
+		return nil
+	}
+	return &b.merged.Columns
+}
+
+// Encode gives the batch its Block, if it lacks one.
+func (b *Batch) Encode() {
+	if b.merged != nil {
+		b.Block = block.Append(nil, &b.merged.Columns)
+		b.Release()
+	}
+}
+
+// Release lets go of any unencoded events.
+func (b *Batch) Release() {
+	if b.merged != nil {
+		b.merged.Release()
+		b.merged = nil
+	}
 }
 
 // BatchBytes is the size at which Read stops adding records to a batch.
@@ -33,6 +59,13 @@ func IsDamage(err error) bool { return wal.IsDamage(err) }
 // Read returns the next batch after seq, with no event beyond through, where seq < through ≤ Saved.
 // If the event after seq cannot be read, the error is a *Damage.
 func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
+	b, err := j.readUnencoded(seq, through)
+	b.Encode()
+	return b, err
+}
+
+// readUnencoded is Read, but leaves the events unencoded if they are not a block already.
+func (j *Journal) readUnencoded(seq, through event.Seq) (Batch, error) {
 	var b Batch
 	var unjudged []stamp.UnjudgedRun
 	judge := cmp.Or(j.viewed, j)
@@ -42,16 +75,18 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 		run := stamp.UnjudgedRun{Origin: r.Origin, First: int(first - seq - 1), Last: int(last - seq - 1)}
 		run.Unshifted, run.Suspect = j.isUnshifted(r), suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes)
 		run.Paused = judge.clocks.PausedSince(r.Origin)
-		if run.Unshifted || run.Suspect || run.Paused || judge.clocks.MayRepeatGone(r.Origin) || judge.clocks.MayBeOfImage(r.Origin) {
+		mayRepeat := judge.clocks.MayRepeatGone(r.Origin) || judge.clocks.MayRepeatBilled(r.Origin)
+		if run.Unshifted || run.Suspect || run.Paused || mayRepeat || judge.clocks.MayBeOfImage(r.Origin) {
 			unjudged = append(unjudged, run)
 		}
 	})
 	if err != nil {
 		return Batch{}, err
 	}
-	b.End, b.Block = read.End, read.Block
+	b.End, b.Block, b.merged = read.End, read.Block, read.Merged
 	if len(unjudged) > 0 && judge.Level() >= level.Tracked {
-		b.Block, err = judge.clocks.MarkUnjudged(read.Block, unjudged)
+		b.Encode()
+		b.Block, err = judge.clocks.MarkUnjudged(b.Block, unjudged)
 	}
 	return b, err
 }

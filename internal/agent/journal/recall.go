@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
@@ -9,6 +10,21 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
+
+// ErrReadingIDs refuses all that is given to a journal for as long as ReadsIDsFirst.
+var ErrReadingIDs = cell.Errorf(cell.Unavailable, "nothing was saved: this is a new journal of a host that has had another, "+
+	"and it takes events once it has read that journal's ids from the cell")
+
+// ReadsIDsFirst reports whether the journal is new, and is reading its host's ids. It takes no events meanwhile, since any of them
+// might be a retry, and would hold the cell's watermark until the reading ends.
+func (j *Journal) ReadsIDsFirst() bool { return j.recaller.Active() && j.isUnusedReplacement() }
+
+// MayReadIDsFirst reports whether ReadsIDsFirst may become true at the next welcome, as after a restart during that reading.
+func (j *Journal) MayReadIDsFirst() bool { return !j.recaller.Heard() && j.isUnusedReplacement() }
+
+func (j *Journal) isUnusedReplacement() bool {
+	return j.assigned == 0 && len(j.state.Past) == 0 && j.state.Enrolment.Shared == nil && j.isReplacement()
+}
 
 // LacksIDs reports whether an unknown id of an event from before this start must wait. While the host is
 // cut off it is saved, since the recall will find a repeat, unless the cell has no ids to find it by.
@@ -38,6 +54,9 @@ func (j *Journal) mayBeBehind() bool {
 func (j *Journal) BeginRecall(landed recall.HostLandings, now clock.Now) (*recall.Reading, error) {
 	return j.recaller.BeginRecall(landed, now)
 }
+
+// NoteBilledGone has the journal mark the events that may be retries of billed ones from before a time, whose ids a recovery has lost.
+func (j *Journal) NoteBilledGone(before event.Time) { j.recaller.NoteBilledGone(before) }
 
 // Compared is the last event that may be sent before another reading.
 func (j *Journal) Compared() event.Seq { return j.recaller.Compared() }

@@ -56,13 +56,17 @@ func (j *Journal) NoteBilled(events runs.Ranges) { j.granting.billed = events }
 
 // Shippable is Read for the epoch's owner, which has promised bound. The batch ends before the first
 // event that has to wait for a grant, and so may be empty. Any that are needed are asked for.
+// The batch may be Unencoded, since most are about to be numbered.
 func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time, now clock.Now) (Batch, error) {
 	if j.stillUngranted(after.Seq+1, through, now) {
 		return Batch{End: after}, nil
 	}
 	t := j.granting.table
+	if max(t.AllFrom(), t.StoredFrom(grants.All)) <= bound {
+		return j.readUnencoded(after.Seq, through)
+	}
 	b, err := j.Read(after.Seq, through)
-	if err != nil || max(t.AllFrom(), t.StoredFrom(grants.All)) <= bound {
+	if err != nil {
 		return b, err
 	}
 	w := wal.GetBuffer()

@@ -46,9 +46,10 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events journal.Events) (saved []Saved, err error) {
 	called := time.Now()
 	call = cmp.Or(call, new(journal.Call))
+	p.awaitFirstWelcome(ctx)
 	err = p.withGrants(ctx, call, func() (err error) {
 		saved, err = p.appendWhenReady(ctx, call, events)
-		if errors.Is(err, journal.ErrIDsLacking) && p.awaitRecall(ctx) {
+		if lacksIDs := errors.Is(err, journal.ErrIDsLacking) || errors.Is(err, journal.ErrReadingIDs); lacksIDs && p.awaitRecall(ctx) {
 			saved, err = p.appendWhenReady(ctx, call, events)
 		}
 		return err
@@ -57,6 +58,17 @@ func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events jo
 		return saved, err
 	}
 	return p.confirm(ctx, call.Confirmation, saved, called)
+}
+
+// firstWelcomeWait is how long after its start a host counts as cut off, if it has had no welcome.
+const firstWelcomeWait = 5 * time.Second
+
+// awaitFirstWelcome keeps events from a new journal that may have been reading its host's ids when it was last open.
+// One saved event would hold the cell's watermark for all of the next reading.
+func (p *Producer) awaitFirstWelcome(ctx context.Context) {
+	if !p.welcomeBy.IsZero() && time.Now().Before(p.welcomeBy) {
+		p.within(ctx, time.Until(p.welcomeBy), func() bool { return !p.journal.MayReadIDsFirst() })
+	}
 }
 
 // awaitRecall gives the journal as long to read its host's ids as to get a grant, and reports whether it has.

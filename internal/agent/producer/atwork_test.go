@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -89,4 +90,50 @@ func TestP11ADisposableHostThatCannotReadTheLogIsDropped(t *testing.T) {
 	}}))
 	c.open(cfg)
 	testkit.Eventually(t, "the drop", func() bool { return strings.Contains(c.states(), "dropped") })
+}
+
+func TestThePiecesOfAFrameHaveEachEntryOnceAndSayWhereToGoOn(t *testing.T) {
+	for entries := range uint64(9) {
+		frame := &wire.ReadFrame{Life: 7, NextIndex: 2 * entries, Done: true}
+		for i := range entries {
+			frame.Entries = append(frame.Entries, &wire.Logged{Index: 2 * i, Entry: make([]byte, 12<<10)})
+		}
+		var next uint64
+		done := false
+		for piece := range piecesOf(frame) {
+			for _, logged := range piece.Entries {
+				if logged.Index != next {
+					t.Fatalf("entry %d comes in place of %d", logged.Index, next)
+				}
+				next += 2
+			}
+			if done || piece.NextIndex != next || piece.Life != 7 || len(piece.Entries) > 3 {
+				t.Fatalf("a piece of %d entries goes on from %d, and not %d", len(piece.Entries), piece.NextIndex, next)
+			}
+			done = piece.Done
+		}
+		if !done || next != 2*entries {
+			t.Errorf("of %d entries, the pieces end at %d, done=%t", entries, next, done)
+		}
+	}
+}
+
+// A real reading goes beside a real session, in several pieces, and the journal then knows every id.
+func TestBug3020ANewJournalIsEnrolledOnceItKnowsItsHostsIDs(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := startCell(t)
+	first, events := c.open(c.config(memdisk.New(1), false)), c.events(10_000)
+	for i := range events {
+		events[i].ID = rand.Text()
+	}
+	for some := range slices.Chunk(events, 1000) {
+		testkit.Must(first.Append(c.ctx, some))
+		c.check(first.WaitLanded(c.ctx))
+	}
+	c.check(first.ForceRetire(c.ctx))
+	saved := testkit.Must(c.open(c.config(memdisk.New(2), false)).Append(c.ctx, events))
+	if i := slices.IndexFunc(saved, func(s Saved) bool { return !s.Duplicate }); i >= 0 {
+		t.Errorf("retry %d is saved again", i)
+	}
 }

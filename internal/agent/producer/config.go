@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -27,6 +28,7 @@ type Config struct {
 	Dir       string
 	Cell      string // as in host.Options
 	Replicas  []string
+	Labels    cell.Labels
 	Grace     time.Duration // negative for none
 	MaxSkew   time.Duration
 	Keep      time.Duration // negative for none
@@ -52,7 +54,8 @@ type Config struct {
 	// OnBounds is given the highest bound that was sent, and the landed one, after each message. It must not block.
 	OnBounds func(sent, landed event.Time)
 
-	fenceReason string // an adopter's
+	fenceReason string        // an adopter's
+	welcomeWait time.Duration // replaces firstWelcomeWait in tests
 }
 
 func (c *Config) complete() error {
@@ -68,7 +71,7 @@ func (c *Config) complete() error {
 	case c.MaxLate != 0 && c.MaxLate < journal.MinMaxLate:
 		return fmt.Errorf("ids must be remembered for at least %v, not %v", journal.MinMaxLate, c.MaxLate)
 	}
-	if err := c.completeAck(); err != nil {
+	if err := errors.Join(c.completeAck(), c.Labels.Check()); err != nil {
 		return err
 	}
 	if err := disk.CheckOutside(c.Dir, c.WitnessDirs); err != nil {

@@ -23,10 +23,12 @@ const dialKeep = 50 * time.Millisecond
 // dial that it accepts ends the others, or the end of an outage would begin them all at once.
 type dialer struct {
 	net       *link.Net
-	to        map[string]*target
 	handshake func(addr string, took time.Duration, failed bool) // as in the shipper; called from any goroutine
 	dials     sync.WaitGroup
 	idleConns *idleConns
+
+	mu sync.Mutex
+	to map[string]*target
 }
 
 type target struct {
@@ -83,19 +85,41 @@ func (d *dialer) greet(ctx, turn context.Context, attempt shipper.Attempt) (*lin
 	return conn, took, nil
 }
 
-func (d *dialer) dial(ctx, turn context.Context, addr string, patience time.Duration) (*link.Conn, time.Duration, error) {
+// lookAround has the leader announce itself, if it is among the addresses. See Shipper.LookAfter.
+func (d *dialer) lookAround(ctx context.Context, addrs []string) {
+	for _, addr := range addrs {
+		if !d.idleConns.queue(addr, &wire.Up{Listens: true}) {
+			d.begin(ctx, addr)
+		}
+	}
+}
+
+func (d *dialer) target(addr string) *target {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.to[addr] == nil {
 		d.to[addr] = &target{ready: make(chan dialed), unanswered: map[*context.CancelFunc]bool{}}
 	}
-	to, failed := d.to[addr], make(chan error, 1)
+	return d.to[addr]
+}
+
+// begin dials a replica, unless a handshake with it is under way.
+func (d *dialer) begin(ctx context.Context, addr string) <-chan error {
+	to, failed := d.target(addr), make(chan error, 1)
+	if to.accepted.Load() == 0 {
+		d.dials.Go(func() { d.attempt(ctx, addr, to, failed) })
+	}
+	return failed
+}
+
+func (d *dialer) dial(ctx, turn context.Context, addr string, patience time.Duration) (*link.Conn, time.Duration, error) {
+	to := d.target(addr)
 	select {
 	case late := <-to.ready:
 		return late.conn, late.took, nil
 	default:
 	}
-	if to.accepted.Load() == 0 {
-		d.dials.Go(func() { d.attempt(ctx, addr, to, failed) })
-	}
+	failed := d.begin(ctx, addr)
 	select {
 	case got := <-to.ready:
 		return got.conn, got.took, nil

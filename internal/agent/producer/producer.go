@@ -35,10 +35,12 @@ type Producer struct {
 
 	cfg     Config
 	adopter bool
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	loops   sync.WaitGroup
-	close   func() error
+	// welcomeBy is set for a journal that was opened with MayReadIDsFirst. See awaitFirstWelcome.
+	welcomeBy time.Time
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	loops     sync.WaitGroup
+	close     func() error
 
 	// Locks are taken in this order. The first two are held across disk writes, and are channels
 	// so that a caller can give up waiting.
@@ -109,8 +111,12 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	if err := disk.CheckOwner(cfg.FS, cfg.Dir, disk.Journal); err != nil {
 		return nil, err
 	}
+	files := cfg.FS
+	if files == (disk.OS{}) && disk.CopiesOnWrite(cfg.Dir) {
+		files = disk.WithReserve(files, cfg.Dir)
+	}
 	j, err := journal.Open(journal.Options{
-		FS: disk.Sparing{FS: cfg.FS}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
+		FS: disk.Sparing{FS: files}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
 		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
 		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle, AckLanded: cfg.Ack == AckLanded, WitnessPlaces: cfg.WitnessPlaces,
@@ -131,10 +137,16 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		mending:   newMending(&cfg),
 		committer: committer{next: make(chan *sharedCommit)},
 	}
+	if j.MayReadIDsFirst() {
+		p.welcomeBy = time.Now().Add(cmp.Or(cfg.welcomeWait, firstWelcomeWait))
+	}
 	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced, p.relayed)
 	p.shipper = shipper.New(j, shipper.Options{
 		Cell: cfg.Cell, Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin,
 		Jitter: rand.N[time.Duration], IdleTo: p.idle.has, FenceAfter: cfg.FenceAfter,
+		OnFault: func(err error) {
+			cfg.Log.Error("a batch goes in an ordinary block, because of a bug: please report it", "error", err)
+		}, Labels: cfg.Labels,
 	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)
@@ -292,14 +304,15 @@ func (p *Producer) announce() {
 	}
 }
 
-// WaitEnrolled returns once the journal has an epoch that is not sealed. If it is sealed, and is not
+// WaitEnrolled returns once the journal has an epoch that is not sealed, and takes events. If it is sealed, and is not
 // about to rejoin, it returns the refusal that an append would get.
 func (p *Producer) WaitEnrolled(ctx context.Context) error {
+	p.awaitFirstWelcome(ctx)
 	var sealed error
 	err := p.until(ctx, func() bool {
 		state := p.journal.State()
 		if state.Seal == nil {
-			return state.Epoch != 0
+			return state.Epoch != 0 && !p.journal.ReadsIDsFirst()
 		}
 		if p.cfg.Rejoin && !p.shipper.Status().Left {
 			return false

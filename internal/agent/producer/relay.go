@@ -13,19 +13,20 @@ import (
 // session is one conversation with a leader. Some of its messages may go through a follower.
 type session struct {
 	conn *link.Conn
+	look *time.Timer // of lookAround
 	// These are under the producer's lock. failure is why the shipper refused a message; it gets no later one.
 	paths   relay.Host
 	failure error
 }
 
 // beginSession has relayed messages given to a new session, until the function that it returns is called.
-func (p *Producer) beginSession(conn *link.Conn) (s *session, end func()) {
+func (p *Producer) beginSession(conn *link.Conn, look *time.Timer) (s *session, end func()) {
 	set := func(s *session) {
 		p.hearing.Lock()
 		defer p.hearing.Unlock()
 		p.session = s
 	}
-	s = &session{conn: conn}
+	s = &session{conn: conn, look: look}
 	set(s)
 	return s, func() { set(nil) }
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,9 +65,11 @@ func (p *Producer) shipUntilLeft() {
 		p.locked(func() { p.shipper.Handshake(addr, took, failed) })
 	}
 	connections, closeAll := context.WithCancel(p.ctx)
-	defer dialer.dials.Wait()
-	defer dialer.idleConns.running.Wait()
-	defer closeAll()
+	defer func() {
+		closeAll()
+		dialer.dials.Wait() // first, since a dial can end as an idle connection
+		dialer.idleConns.running.Wait()
+	}()
 	if !p.adopter { // an adopter goes where its operator says, and may not be able to write
 		p.recallMembers()
 	}
@@ -101,7 +105,10 @@ func (p *Producer) shipUntilLeft() {
 			silence = reading.silenceAfter(err)
 		default:
 			reading.end()
-			err = p.converse(connections, turn, dialer, attempt)
+			err = p.converse(connections, turn, dialer, attempt, reading)
+			if _, ofReading := errors.AsType[readingEnded](err); ofReading {
+				silence = reading.silenceAfter(err)
+			}
 		}
 		var wait time.Duration
 		var before shipper.Status
@@ -170,14 +177,41 @@ func (p *Producer) compare(connections context.Context, attempt shipper.Attempt,
 			return fmt.Errorf("comparing the journal with the cell's log: %w", err)
 		}
 		reading.allow(longestWork)
-		err = p.exclusively(ctx, func() error { return p.shipper.Compare(&frame, p.cfg.Clock.Now()) })
+		for piece := range piecesOf(&frame) {
+			if err = p.exclusively(ctx, func() error { return p.shipper.Compare(piece, p.cfg.Clock.Now()) }); err != nil {
+				break
+			}
+			runtime.Gosched() // an agent has few cores, and the reading could keep one for seconds
+		}
 		reading.allow(longestPageWait)
 	}
 	return err
 }
 
+// piecesOf cuts a frame, which can have megabytes, into frames that are quick to take. Appends and bounds go in between.
+func piecesOf(frame *wire.ReadFrame) iter.Seq[*wire.ReadFrame] {
+	const pieceBytes = 32 << 10
+	return func(yield func(*wire.ReadFrame) bool) {
+		for count, bytes := 1, 0; count < len(frame.Entries); count++ {
+			if bytes += len(frame.Entries[count-1].Entry); bytes < pieceBytes {
+				continue
+			}
+			if !yield(&wire.ReadFrame{CellId: frame.CellId, Life: frame.Life, Entries: frame.Entries[:count], NextIndex: frame.Entries[count].Index}) {
+				return
+			}
+			frame.Entries, count, bytes = frame.Entries[count:], 0, 0
+		}
+		yield(frame)
+	}
+}
+
+// readingEnded is why a reading ended, and with it the session that it ran beside.
+type readingEnded struct{ error }
+
+func (e readingEnded) Unwrap() error { return e.error }
+
 // converse runs one connection, and returns why it ended.
-func (p *Producer) converse(connections, turn context.Context, dialer *dialer, attempt shipper.Attempt) (err error) {
+func (p *Producer) converse(connections, turn context.Context, dialer *dialer, attempt shipper.Attempt, reading *logReading) (err error) {
 	defer func() {
 		if errors.Is(context.Cause(turn), shipper.ErrNewLeader) {
 			err = shipper.ErrNewLeader
@@ -186,13 +220,15 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 	ctx, cancel := context.WithCancel(turn)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
+	look, stopLooking := p.lookAround(connections, dialer)
+	defer stopLooking()
 	conn, took, err := dialer.greet(connections, turn, attempt)
 	if err != nil {
 		return err
 	}
 	p.lastGreeting.Store(&attempt)
 	keep := closeWith(ctx, conn)
-	s, endSession := p.beginSession(conn)
+	s, endSession := p.beginSession(conn, look)
 	defer endSession()
 	var silence time.Duration
 	p.lockedAtWork(func() { silence = p.shipper.WelcomeSilence() })
@@ -204,6 +240,9 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 	}
 	p.tendNow.raise() // the ceiling has stood still
 	p.lockedAtWork(func() {
+		if beside := (shipper.Attempt{Addr: attempt.Addr, Read: p.shipper.Reading()}); beside.Read != nil {
+			group.Go(func() error { return readingEnded{p.compare(ctx, beside, reading)} })
+		}
 		p.cfg.Log.Info("connected", "replica", attempt.Addr, "epoch", p.journal.State().Epoch,
 			"saved_seq", p.journal.Saved().Seq, "landed_seq", p.journal.Verified().Seq)
 		if problem := p.shipper.Status().Problem; problem != "" {
@@ -218,6 +257,22 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 		return err
 	})
 	return group.Wait()
+}
+
+// lookAround has the dialer look around each time that the timer fires, until stop is called. Each word from the store puts the timer off.
+func (p *Producer) lookAround(connections context.Context, dialer *dialer) (look *time.Timer, stop func()) {
+	stopped := false // under the lock
+	fire := func() {
+		if !stopped {
+			dialer.lookAround(connections, p.shipper.Others())
+			look.Reset(p.shipper.LookAfter())
+		}
+	}
+	p.lockedAtWork(func() { look = time.AfterFunc(p.shipper.LookAfter(), func() { p.locked(fire) }) })
+	return look, func() {
+		look.Stop()
+		p.lockedAtWork(func() { stopped = true })
+	}
 }
 
 func (p *Producer) silence(s *session) (limit time.Duration) {
@@ -330,6 +385,7 @@ func (p *Producer) hear(ctx context.Context, s *session, down *wire.Down) error 
 		arrived := p.cfg.Clock.Now()
 		epoch, before = p.journal.State().Epoch, p.journal.Verified().Seq
 		err := p.shipper.Receive(down, arrived)
+		s.look.Reset(p.shipper.LookAfter())
 		if err != nil && p.shipper.LeavesIdle(down) {
 			err = leavesIdle{err}
 		}

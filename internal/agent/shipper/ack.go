@@ -16,7 +16,7 @@ import (
 const attemptsBeforeDrop = 5
 
 // CanLand reports whether an event that is saved now would be sent.
-func (s *Shipper) CanLand() bool { return s.state == shipping && s.j == s.own }
+func (s *Shipper) CanLand() bool { return s.state == shipping && s.j == s.own && !s.reads }
 
 // Confirmed reports whether all of an append's events have landed. An error says that some never will.
 func (s *Shipper) Confirmed(c *journal.Confirmation) (bool, error) {

@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"errors"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -28,6 +29,19 @@ func (s *Shipper) Announced(addr string, a *wire.Announcement) (follow, interrup
 	s.announcements = announcements{term: a.GetTerm(), announced: addr}
 	return true, s.welcomed() || s.state == connecting && addr != s.current
 }
+
+// LookAfter is how long the present replica may say nothing before the host looks around, and again between looks.
+// To look around, the driver asks every replica of Others at once for its announcement, and dials those to which it has no idle
+// connection. The present attempt or connection goes on meanwhile, so a replica that is only slow loses nothing.
+func (s *Shipper) LookAfter() time.Duration {
+	if s.welcomed() {
+		return s.Silence() - s.crowd()
+	}
+	return BaseSilence + max(s.crowd(), s.slowness())
+}
+
+// Others returns the replicas beside the present one.
+func (r *route) Others() []string { return r.roster.Beside(r.current) }
 
 // welcomedIn notes the term of a welcome, which may have crossed a later leader's announcement.
 func (a *announcements) welcomedIn(term uint64) {

@@ -12,7 +12,8 @@ import (
 // A recovered cell lacks events that were billed, and so their ids, until their journal has landed them again. Another
 // journal of the host would land a retry of one in an open window. So its events with ids wait for as long as such an
 // epoch has a bound in the sealed windows. That epoch holds the watermark meanwhile, so no bill is later for it.
-// They also wait for a journal that the cell may have forgotten, for as long as the watermark stands for the confirmation.
+// They also wait for a journal that the cell may have forgotten, until the bills show none, or the recovery is confirmed.
+// If a wait ends without those ids, the journal marks the events that the biller would not list as possible retries.
 //
 // Two journals cannot wait for each other: each sends all that it has for the sealed windows, and goes on sending bounds.
 

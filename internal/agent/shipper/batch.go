@@ -109,6 +109,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 		if err != nil {
 			return nil, pause, err
 		}
+		defer next.Release()
 		ready = next.End != s.sent
 	}
 	if !ready && s.sent.Seq < through && !beat {
@@ -123,7 +124,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 	}
 	b = &wire.Batch{
 		FirstSeq: uint64(s.sent.Seq + 1), Count: uint32(next.End.Seq - s.sent.Seq), SumBefore: uint64(s.sent.Sum),
-		Sum: uint64(next.End.Sum), Block: next.Block, Bound: int64(bound), Seal: seal, Backlog: ready && backlog > 0,
+		Sum: uint64(next.End.Sum), Bound: int64(bound), Seal: seal, Backlog: ready && backlog > 0,
 		ByGrant: ready && s.byGrant(),
 	}
 	b.Clues = s.own.Clues(next).Wire(s.sent.Seq+1, int(b.Count))
@@ -132,6 +133,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 		b.Recalled = s.recalling.covered
 	}
 	if ready {
+		s.giveBlock(b, &next, now)
 		s.track(b, now)
 		s.more = s.sent.Seq < through
 	}

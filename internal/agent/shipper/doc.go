@@ -5,7 +5,7 @@
 //
 //	Connect → send the hello → Receive and Next until either fails → Disconnected
 //
-// under the same lock as the journal. An attempt may instead be a reading, or a Step. Whatever is out of the
+// under the same lock as the journal. An attempt may instead be a reading or a Step, and a new journal has a Reading beside its session. Whatever is out of the
 // ordinary ends the connection, and is decided from the next welcome. The transcripts in testdata show each case.
 //
 // # States

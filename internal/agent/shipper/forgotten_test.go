@@ -74,6 +74,33 @@ func TestP7ARetryWaitsForAJournalThatTheSurvivorNeverKnew(t *testing.T) {
 	}
 }
 
+// The forgotten journal enrols after the other's welcome, and is cut off before it has landed anything.
+func TestBug3820ARetryWaitsForAJournalThatIsBackSinceItsWelcome(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	second := m.successor(memdisk.New(2))
+	w.run(3 * time.Second)
+	meter := second.meter("a")
+	second.goAway()
+	second.give(meter)
+	w.run(5 * time.Second)
+	m.goAway() // so that it never reads the meter's id
+	w.comeBack(second)
+	second.goAway()
+	w.store.recover(survivor)
+	w.comeBack(m)
+	second.cut = false
+	for enrolled := false; !enrolled; {
+		second.step()
+		l, _ := w.store.core.Ledger()
+		enrolled = len(l.Epochs("h")) > 1
+	}
+	second.goAway()
+	m.give(meter)
+	w.run(3 * time.Second)
+	m.wantProblem("epoch 2 of h")
+}
+
 // wantSeqsUsedOnce compares what has landed with what an earlier life had.
 func (w *world) wantSeqsUsedOnce(before map[string]landing) {
 	w.t.Helper()
@@ -189,5 +216,107 @@ func TestAReplacedDiskKeepsItsEpochThoughTheSurvivorForgotTheOldOne(t *testing.T
 	w.wantAllLanded()
 	if got := w.store.landed[last[1]]; got.epoch != 3 || got.seq != 3 {
 		t.Errorf("it was saved as 3/3, and has landed as %d/%d", got.epoch, got.seq)
+	}
+}
+
+// The survivor has no sign of the first try's journal, and the retry is saved before the bills are given.
+// The store fails the test if the meter is billed again.
+func TestBug4061ARetryWaitsForTheBillsThoughNothingShowsAForgottenJournal(t *testing.T) {
+	withAndWithoutBills(t, func(t *testing.T, withBills bool) {
+		w, m := newWorld(t, 1)
+		survivor := w.store.survivor()
+		second := m.successor(memdisk.New(2))
+		w.run(3 * time.Second)
+		meter := second.meter("a")
+		meter.Time = event.Unset
+		second.goAway()
+		second.give(meter)
+		w.run(5 * time.Second)
+		m.goAway() // so that it never reads the meter's id
+		w.comeBack(second)
+		second.goAway()
+		w.store.recover(survivor)
+		w.comeBack(m)
+		m.give(meter)
+		if w.run(5 * time.Second); withBills {
+			w.store.giveBillsWithRuns()
+			w.run(5 * time.Second)
+		}
+		w.comeBack(second)
+		w.settleRecovery(false)
+		w.wantAllLanded()
+		if got, was := w.store.landed["a"], w.store.billed["a"]; got.Time != was.Time {
+			t.Errorf("it was billed as %+v, and has landed as %+v", was, got)
+		}
+	})
+}
+
+func TestBug4061AnAdoptionBeforeTheBillsMarksWhatMayBeARetry(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	survivor, meter := w.store.survivor(), m.meter("a")
+	w.run(3 * time.Second)
+	m.goAway()
+	meter.Time = event.Unset
+	m.give(meter)
+	w.store.recover(survivor)
+	m.opt.Adopt = true
+	m.reboot()
+	w.comeBack(m)
+	if w.wantAllLanded(); !w.store.landed["a"].Guessed {
+		t.Errorf("it lands as %+v", w.store.landed["a"])
+	}
+}
+
+// The first try's id is gone for good, so its retry lands. The biller lists one that gives its time, as it is moved out of
+// a closed window. One that the journal stamps has only its mark.
+func TestBug4060AStampedRetryOfABilledEventThatARecoveryLacksIsMarked(t *testing.T) {
+	for _, how := range []string{"bills", "no bills", "local ids", "forgotten", "it returns"} {
+		t.Run(how, func(t *testing.T) {
+			w, m := newTrackedWorld(t, 1)
+			m.localIDs = how == "local ids"
+			m.reboot()
+			w.run(3 * time.Second)
+			survivor, stamped, dated := w.store.survivor(), m.meter("stamped"), m.meter("dated")
+			if stamped.Time = event.Unset; how == "forgotten" {
+				w.store.fence(1)
+				w.run(time.Second)
+				survivor, m = w.store.survivor(), m.successor(memdisk.New(3))
+				w.run(time.Second)
+			}
+			m.give(stamped)
+			w.run(3 * time.Second)
+			m.goAway()
+			w.store.recover(survivor)
+			if how != "no bills" {
+				w.store.giveBillsWithRuns()
+			}
+			next := m.successor(memdisk.New(2))
+			w.run(3 * time.Second)
+			next.give(stamped)
+			w.run(15 * time.Second)
+			if how == "it returns" {
+				w.comeBack(m)
+				w.settleRecovery(false)
+				stamped.Type, stamped.ID, stamped.Sandbox = event.Usage, "new", "new"
+				next.give(stamped)
+				w.run(3 * time.Second)
+				if w.wantAllLanded(); w.store.landed["new"].Guessed {
+					t.Error("the cell lacks nothing, and an event is marked")
+				}
+				return
+			}
+			if _, billed := w.store.billed["stamped"]; !billed {
+				t.Fatal("it was not billed")
+			}
+			clear(w.store.billed) // or the store would end the test
+			w.store.lose(1)
+			w.settleRecovery(false)
+			dated.Time = next.now().Wall
+			next.give(dated)
+			w.run(3 * time.Second)
+			if w.wantAllLanded(); !w.store.landed["stamped"].Guessed || w.store.landed["dated"].Guessed {
+				t.Errorf("only the stamped event may hide a first try, and they land as %+v", w.store.landed)
+			}
+		})
 	}
 }

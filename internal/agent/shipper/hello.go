@@ -62,7 +62,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.comparison.Request, Patience: s.dialPatience()}
 	}
-	if s.recalling.Recall != nil || s.recalling.precedents != nil {
+	if s.recalling.Recall != nil && !s.recalling.beside || s.recalling.precedents != nil {
 		s.state = comparing
 		return Attempt{Addr: s.current, Read: s.recalling.request, Patience: s.dialPatience()}
 	}
@@ -76,6 +76,9 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	}
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
+	}
+	if !s.opt.Adopt {
+		hello.Labels = new(string(s.opt.Labels))
 	}
 	for _, run := range state.Forked {
 		hello.ForkedRuns = append(hello.ForkedRuns, uint64(run))
@@ -168,10 +171,14 @@ func (s *Shipper) withdrawPlan() error {
 func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
 	s.own.Disconnected()
 	s.own.GrantTable().Disconnected()
-	if s.state == left || errors.Is(cause, errStepped) {
+	if s.state == left {
 		return 0
 	}
-	if s.state == comparing {
+	if errors.Is(cause, errStepped) {
+		s.session = session{j: s.own}
+		return 0
+	}
+	if s.state == comparing || s.recalling.beside && now.Boot >= s.recalling.keptUntil {
 		s.comparison = nil
 		s.recalling.end()
 	}

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -19,6 +22,9 @@ import (
 // maxReadings lets a journal ship while another of its host goes on landing events, which would keep it reading.
 // The store then compares its batches with the rest.
 const maxReadings = 3
+
+// keepReading is how long after its last frame a reading is kept for another session. The journal takes no events meanwhile.
+const keepReading = 5 * time.Second
 
 var errUncompared = errors.New("the host's other ids could not be stored, and must be read again for the next events")
 
@@ -39,6 +45,10 @@ type recalling struct {
 	behind   bool
 	thorough bool // a cursor was refused
 
+	// A new journal reads beside its sessions, which send its bounds. The reading outlasts a session that fails before keptUntil.
+	beside    bool
+	keptUntil time.Duration
+
 	precedents     *journal.Precedents // if set, the next attempt reads these instead
 	precedentsRead bool                // until the next welcome
 }
@@ -49,9 +59,13 @@ type landingsReader interface {
 	Take(epoch event.Epoch, first event.Seq, c *event.Columns, clues clue.Set) error
 }
 
-// checkIDs ends the connection unless the journal has the ids of all that its host has landed.
+// checkIDs ends the connection unless the journal has the ids of all that its host has landed, or can read them beside it.
 func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (err error) {
 	r := &s.recalling
+	if r.beside && r.life == s.life && s.mayReadBeside(st) {
+		return nil
+	}
+	r.end()
 	var departed uint64
 	for _, e := range w.Landed {
 		if e.Epoch != w.Epoch && !slices.Contains(w.Others, e.Epoch) && !slices.Contains(w.Stranded, e.Epoch) {
@@ -104,7 +118,32 @@ func (s *Shipper) checkIDs(w *wire.Welcome, st *wire.Standing, now clock.Now) (e
 	if r.After > 0 && !r.thorough {
 		r.request.Cursor = cell.Cursor{Cell: w.CellId, Life: s.life, Index: r.After + 1}.String()
 	}
+	if r.beside = err == nil && s.mayReadBeside(st); r.beside {
+		r.keptUntil = now.Boot + keepReading
+		return nil
+	}
 	return fmt.Errorf("another journal of this host has landed events, and their ids must be read: %w", ErrReconnect)
+}
+
+// mayReadBeside reports whether the journal's bounds can go out during its reading: it has no event that the reading could change.
+func (s *Shipper) mayReadBeside(st *wire.Standing) bool {
+	return s.own.ReadsIDsFirst() && s.j == s.own && s.owner && st.State == wire.State_STATE_LIVE && st.Seq == 0 && s.own.State().Seal == nil
+}
+
+// sendOnlyBounds ends a welcome that has a reading beside it.
+func (s *Shipper) sendOnlyBounds(w *wire.Welcome, st *wire.Standing) error {
+	s.reads, s.limit, s.sent, s.promised = true, limit{0, errUncompared}, position(st), event.Time(st.Bound)
+	s.landed(st)
+	return s.welcomeGrants(w, 0)
+}
+
+// Reading returns the request that the driver must make after a welcome, on another connection to the same replica, or nil.
+// The frames go to Compare. When either connection ends, so must the other.
+func (s *Shipper) Reading() *wire.ReadRequest {
+	if !s.reads {
+		return nil
+	}
+	return proto.CloneOf(s.recalling.request)
 }
 
 func landedBeside(landed []*wire.EpochLanded, epoch event.Epoch) (count uint64) {
@@ -122,6 +161,7 @@ func (s *Shipper) recall(frame *wire.ReadFrame, now clock.Now) error {
 	if r.precedents != nil {
 		return s.readPrecedents(frame)
 	}
+	r.keptUntil = 0
 	var err error
 	switch code := cell.Code(frame.ErrorCode); {
 	case code != "":
@@ -137,6 +177,8 @@ func (s *Shipper) recall(frame *wire.ReadFrame, now clock.Now) error {
 		return fmt.Errorf("reading the host's ids from the cell's log: %w", err)
 	}
 	if !frame.Done && !r.Complete() {
+		r.request.Cursor = cell.Cursor{Cell: frame.CellId, Life: frame.Life, Index: frame.NextIndex}.String()
+		r.keptUntil = now.Boot + keepReading
 		return nil
 	}
 	r.unfinished = r.findRepeats
@@ -203,5 +245,5 @@ func (r *recalling) end() {
 	if r.Recall != nil {
 		r.Abandon()
 	}
-	r.Recall, r.precedents, r.unfinished = nil, nil, nil
+	r.Recall, r.precedents, r.unfinished, r.beside = nil, nil, nil, false
 }

@@ -1,9 +1,11 @@
 package shipper
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -488,4 +491,72 @@ func TestP1WithLocalIDsARetryOnAnotherJournalNeedsNoTime(t *testing.T) {
 	if next.give(first) != 1 {
 		t.Fatalf("the retry is saved as %+v", w.saved["meter"])
 	}
+}
+
+// replaced has a host land meters and retire, and then enrols a new journal whose reading of their ids gets no frames.
+func replaced(t *testing.T) (w *world, next *machine, meters []event.Event) {
+	w, m := newWorld(t, 1)
+	w.run(3 * time.Second)
+	for _, name := range []string{"a", "b"} {
+		meters = append(meters, m.meter(name))
+		m.give(meters[len(meters)-1])
+		w.run(time.Second)
+	}
+	testkit.Check(t, m.j.Seal())
+	w.run(time.Second)
+	next = m.successor(memdisk.New(2))
+	next.readsSlowly = true
+	return w, next, meters
+}
+
+func TestBug3020ANewJournalHoldsNoWatermarkWhileItReadsItsIDs(t *testing.T) {
+	w, next, meters := replaced(t)
+	for range 60 {
+		w.run(time.Second)
+		if behind := next.now().Wall.Sub(w.store.watermark); behind > 2*time.Second {
+			t.Fatalf("the watermark is %v behind", behind)
+		}
+		if _, err := next.try(event.Event{Type: event.Claim, Tenant: "t", Sandbox: "new"}); !errors.Is(err, journal.ErrReadingIDs) {
+			t.Fatalf("an append during the reading gives %v", err)
+		}
+	}
+	next.readsSlowly = false
+	w.run(time.Second)
+	if duplicates := next.give(append(meters, next.meter("c"))...); duplicates != len(meters) {
+		t.Errorf("%d retries are duplicates", duplicates)
+	}
+	w.run(time.Second)
+	w.wantAllLanded()
+}
+
+func TestBug3020AReadingGoesOnInTheNextSession(t *testing.T) {
+	w, next, meters := replaced(t)
+	w.run(time.Second)
+	frame := w.store.read(next.s.Reading())
+	second := slices.IndexFunc(frame.Entries, func(l *wire.Logged) bool { return bytes.Contains(l.Entry, []byte("egress")) }) + 1
+	frame.Entries, frame.CellId, frame.NextIndex, frame.Done = frame.Entries[:second], w.store.id.Cell, frame.Entries[second].Index, false
+	testkit.Check(t, next.s.Compare(frame, next.now()))
+	next.hangUp()
+	w.run(time.Second)
+	if from := testkit.Must(cell.ParseCursor(next.s.Reading().GetCursor())); from.Index != frame.NextIndex {
+		t.Errorf("the reading had come to entry %d, and goes on from %d", frame.NextIndex, from.Index)
+	}
+	next.readsSlowly = false
+	w.run(time.Second)
+	if duplicates := next.give(meters...); duplicates != len(meters) {
+		t.Errorf("%d retries are duplicates", duplicates)
+	}
+}
+
+func TestBug3020ANewJournalThatIsCutOffInItsReadingTakesEvents(t *testing.T) {
+	w, next, meters := replaced(t)
+	w.run(time.Second)
+	next.cut = true
+	w.run(keepReading)
+	next.s.Connect(next.now())
+	next.s.Disconnected(errCut, next.now())
+	next.give(append(meters, next.meter("c"))...)
+	next.cut = false
+	w.run(2 * time.Second)
+	w.wantAllLanded()
 }

@@ -15,7 +15,7 @@ const (
 	retryLast    = 200 * time.Millisecond
 	retryLongest = 320 * time.Millisecond // dials are nearly all that a host does while it is cut off and idle
 	retryDenied  = 2 * time.Second
-	// A replica that did not answer is passed over for this long, even if others name it as leader.
+	// A replica that did not answer is passed over for this long, even if others name it as leader: they may not yet know that it has failed.
 	shunFor = time.Second
 
 	// DialPatience is the least that an attempt waits for its connection.
@@ -181,8 +181,8 @@ func (r *route) promising(got reply, now time.Duration) bool {
 		return false
 	case r.current:
 		return got.asked
-	case r.lastSilent:
-		return now >= r.turns[got.leader]
+	case r.lastSilent: // in a crowd the host has waited that much longer for it, and an election takes no longer
+		return now >= r.turns[got.leader]-r.crowd()
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestAHostGoesStraightToTheLeaderAfterItsOwnOutage(t *testing.T) {
@@ -27,6 +29,20 @@ func TestAHostGoesStraightToTheLeaderAfterItsOwnOutage(t *testing.T) {
 		// While others answer, a silent leader has failed, whatever they still say of it.
 		if straight := wait == 0 && s.Connect(clock.Now{}).Addr == leader; straight != (silent >= 3) {
 			t.Errorf("after %d silent tries it waits %v and tries %s; the leader is %s", silent, wait, s.Connect(clock.Now{}).Addr, leader)
+		}
+	}
+}
+
+// Lost packets can silence a leader that is well. The third replica may be frozen, and would cost the host over a second.
+func TestBug4281AHostOfALargeCellGoesBackToASilentLeaderThatIsStillNamed(t *testing.T) {
+	for hosts, want := range map[int]string{333: "c", 15_000: "a"} {
+		r := newRoute(Options{Replicas: []string{"a", "b", "c"}, Jitter: func(d time.Duration) time.Duration { return d / 2 }}, 7)
+		r.hosts = hosts
+		now := time.Hour
+		now += r.moveOn(os.ErrDeadlineExceeded, true, now)
+		testkit.Check(t, r.refusedBy(notLeader(7, "a", "a", "b", "c")))
+		if wait := r.moveOn(errors.New("not the leader"), false, now); r.current != want || (wait == 0) != (want == "a") {
+			t.Errorf("one of %d hosts waits %v and tries %s", hosts, wait, r.current)
 		}
 	}
 }

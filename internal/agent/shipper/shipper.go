@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/compare"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -37,6 +38,7 @@ var ErrReconnect = errors.New("a new handshake is needed")
 type Options struct {
 	Cell     string // the name of the cell in which a new journal enrols
 	Replicas []string
+	Labels   cell.Labels
 	Adopt    bool // fence and seal the journal
 	// FenceReason goes into the notice of an adopter's fence.
 	FenceReason string
@@ -47,6 +49,8 @@ type Options struct {
 	Jitter func(time.Duration) time.Duration
 	// IdleTo, if set, reports whether the driver has an idle connection to a replica.
 	IdleTo func(addr string) bool
+	// OnFault, if set, is told of a fault in this program that the shipper has caught and got past.
+	OnFault func(error)
 }
 
 // state is where a shipper is. The package's comment describes each.
@@ -67,6 +71,7 @@ type Shipper struct {
 	route
 	session
 	patience   patience
+	numbering  Numbering
 	compared   compare.Memory
 	comparison *compare.Comparison // the next attempt makes it
 	recalling  recalling
@@ -95,6 +100,7 @@ type session struct {
 	limit    limit
 	cramped  limit // set if the disk is too full for the later events to be shifted
 	awaiting awaiting
+	reads    bool   // the host's ids are read beside this connection
 	seen     uint64 // the index of the last standing
 
 	sent     journal.Position
@@ -177,6 +183,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	if err := s.checkHeard(down, now.Boot); err != nil {
 		return err
 	}
+	s.numbering.Hear(down)
 	switch {
 	case down.Refusal != nil:
 		return s.refused(down.Refusal)

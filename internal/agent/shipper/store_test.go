@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
@@ -43,6 +44,9 @@ type testStore struct {
 	bills     runs.Set
 	log       []*wire.Logged // the entries with batches that have not expired
 	began     event.Time     // when the last of the others did
+	tables    entry.Tables
+	numbered  [][]byte // the numbered blocks that have landed
+	readings  int      // how many requests the read service has had
 }
 
 type landing struct {
@@ -79,7 +83,7 @@ func (s *testStore) restore(from survivor) {
 	s.core = intake.New(intake.Config{Reserve: s.reserve, Retain: cmp.Or(s.retain, 24*time.Hour), Replicas: func() []string { return []string{"a"} }})
 	testkit.Check(s.t, s.core.Restore(s.id, from.index, from.checkpoint))
 	s.index, s.landed, s.watermark = from.index, maps.Clone(from.landed), s.ledger().Watermark()
-	s.log = slices.Clone(from.log)
+	s.log, s.tables = slices.Clone(from.log), entry.Tables{}
 	s.core.Lead(s.id.Life, clock.Now{Wall: s.now()})
 	s.commit()
 }
@@ -173,14 +177,28 @@ func (s *testStore) commit() {
 		}
 		e := new(wire.Entry)
 		testkit.Check(s.t, proto.Unmarshal(data, e))
+		s.index++
+		s.expand(e, data)
 		s.check(e)
 		s.transcript.entry(e)
-		s.index++
 		if len(e.Batches) > 0 {
-			s.log = append(s.log, &wire.Logged{Index: s.index, Entry: data})
+			s.log = append(s.log, &wire.Logged{Index: s.index, Entry: testkit.Must(proto.Marshal(e))})
 		}
 		s.core.Apply(s.index, s.id.Life, data, s.clock())
 		s.watermark = event.Time(e.Watermark)
+	}
+}
+
+// expand gives an entry ordinary blocks, as a replica does for a host that reads the log.
+func (s *testStore) expand(e *wire.Entry, data []byte) {
+	var parsed entry.Entry
+	testkit.Check(s.t, parsed.Parse(data))
+	s.tables.Follow(s.index, &parsed)
+	for i, l := range parsed.Landings {
+		e.Batches[i].Block = testkit.Must(l.Plain())
+		if l.Table != nil {
+			s.numbered = append(s.numbered, l.Block)
+		}
 	}
 }
 
@@ -188,6 +206,7 @@ func (s *testStore) expire() { s.log, s.began = nil, s.now() }
 
 // read answers a request of the read service with one frame.
 func (s *testStore) read(request *wire.ReadRequest) *wire.ReadFrame {
+	s.readings++
 	from := testkit.Must(cell.ParseCursor(request.Cursor)).Index
 	entries := slices.DeleteFunc(slices.Clone(s.log), func(l *wire.Logged) bool { return l.Index < from })
 	return &wire.ReadFrame{Life: s.id.Life, Entries: entries, Done: true, LogBegan: int64(s.began)}

@@ -39,6 +39,9 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	}
 	s.findings = findingsOf(w.Findings)
 	s.keepLacked(event.Epoch(w.Epoch))
+	if w.Findings.GetLacksBilled() {
+		s.own.NoteBilledGone(s.findings.sealedBefore)
+	}
 	if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil {
 		return err
 	}
@@ -138,6 +141,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	}
 	if err := s.checkIDs(w, st, now); err != nil {
 		return err
+	}
+	if s.recalling.beside {
+		return s.sendOnlyBounds(w, st)
 	}
 	if s.j == s.own {
 		s.keepOwed(now)
@@ -327,7 +333,23 @@ func (s *Shipper) cannotGoOn(w *wire.Welcome, st *wire.Standing) error {
 		s.givenUp[s.j.State().Epoch] = true
 		return fmt.Errorf("epoch %d cannot be sent again: %w: %w", s.j.State().Epoch, s.limit.why, ErrReconnect)
 	}
+	if err := s.noteLastLandings(w, st); err != nil {
+		return err
+	}
 	return s.branch(s.limit.why, s.witnessSawMore(w, st))
+}
+
+// noteLastLandings records how far an epoch that has left had landed, which its journal may never have heard.
+// The next epoch would otherwise read the cell's log for the ids of those events.
+func (s *Shipper) noteLastLandings(w *wire.Welcome, st *wire.Standing) error {
+	if !hasLeft(st) || !w.Agrees || event.Seq(st.Seq) <= s.j.Reached() {
+		return nil
+	}
+	probe, err := s.j.Probe(event.Seq(st.Seq))
+	if err == nil && probe.Known && probe.Sum == event.Sum(st.Sum) {
+		s.landed(st)
+	}
+	return err
 }
 
 // checkHolds fails if the landed bound has passed a live hold. A new epoch starts at the watermark,

@@ -43,6 +43,7 @@ type world struct {
 }
 
 type machine struct {
+	readsSlowly bool // no frame comes of a reading beside its session
 	*world
 	fs        *memdisk.FS
 	files     disk.FS // in the place of fs, if set
@@ -62,6 +63,7 @@ type machine struct {
 	s         *Shipper
 	name      string
 	session   *intake.Session // nil if there is no connection
+	checker   intake.Checker  // of that session
 	epoch     event.Epoch     // that it was welcomed as
 	pace      time.Duration   // that the store seems to set
 	rest      time.Duration   // likewise
@@ -191,6 +193,8 @@ func (m *machine) receive() {
 		m.downs = m.downs[1:]
 		if down.Welcome != nil {
 			m.epoch = event.Epoch(down.Welcome.Epoch)
+			m.checker = intake.NewChecker(event.Producer{Host: m.options().Host, Epoch: m.epoch}, time.Second)
+			m.checker.Resume(m.session)
 		}
 		down.PaceMs = uint32(m.pace.Milliseconds())
 		down.RestMs = uint32(m.rest.Milliseconds())
@@ -205,9 +209,8 @@ func (m *machine) send() (*wire.Up, time.Duration) {
 	if m.check(err); up != nil {
 		m.transcript.up(m, up)
 		m.report = cmp.Or(up.Report, m.report)
-		checker := intake.NewChecker(event.Producer{Host: m.options().Host, Epoch: m.epoch}, time.Second)
-		checker.Retain, checker.Reserve = m.store.retain, m.store.reserve
-		m.store.core.Receive(m.session, checker.Check(proto.CloneOf(up)), m.store.clock())
+		m.checker.Retain, m.checker.Reserve = m.store.retain, m.store.reserve
+		m.store.core.Receive(m.session, m.checker.Check(proto.CloneOf(up)), m.store.clock())
 	}
 	return up, wait
 }
@@ -233,6 +236,8 @@ func (m *machine) step() {
 		m.connect()
 	case len(m.downs) > 0 && (m.transcript != nil || m.downs[len(m.downs)-1].Refusal != nil || m.rng.IntN(3) > 0):
 		m.receive()
+	case m.s.Reading() != nil && !m.readsSlowly:
+		m.check(m.s.Compare(m.store.read(m.s.Reading()), m.now()))
 	default:
 		m.send()
 	}

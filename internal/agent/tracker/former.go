@@ -100,6 +100,12 @@ func (r *recentChanges) dropClaimed(found *identity) {
 	})
 }
 
+// markOfEqualMeter follows a meter that has a reading. If the journal takes the meter for a retry without comparing that,
+// nothing can show whether it is one, so the bill lists its sandbox.
+func markOfEqualMeter(p *Pending) event.Event {
+	return event.Event{Type: event.Usage, Tenant: p.event.Tenant, Sandbox: p.event.Sandbox, Hints: &event.Hints{MarksPrevious: true}}
+}
+
 // reading is what told equal meters of one microsecond apart: the nanoseconds of the time, or else a remainder of the uptime.
 // It is zero if both may have been rounded.
 func (c *Change) reading() int {

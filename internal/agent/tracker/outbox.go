@@ -164,6 +164,9 @@ func (c *Core) changeBatch() *Batch {
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
 		out.withDoubt = p.replacesRun && c.canDate(p)
 		b.changes, b.Events = append(b.changes, out), append(b.Events, c.eventOf(p))
+		if p.hasReading {
+			b.Events = append(b.Events, markOfEqualMeter(p))
+		}
 		if out.withDoubt { // a crash must not part a take from its doubt
 			b.Events = append(b.Events, c.doubtEvent(p))
 		}
@@ -187,7 +190,7 @@ func (c *Core) heardEvent(p *Pending) event.Event {
 func (c *Core) eventOf(p *Pending) event.Event {
 	e, own := p.event, p.own
 	e.Hints = &event.Hints{
-		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, WasInTime: p.aged,
+		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, WasInTime: p.aged, IDSince: p.idSince,
 		DerivedID: p.bareStop || !p.named && (p.history || p.step.Stops()), Rounded: p.history,
 		Former: p.former, MustRepeat: p.mustRepeat && !p.bareStop, MustBeLast: p.mustBeLast && (p.named || !p.tried),
 	}

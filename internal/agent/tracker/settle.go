@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
@@ -163,6 +164,10 @@ func (c *Core) refused(p *Pending, refusal error) error {
 
 // conflict explains the journal's IDConflict.
 func (p *Pending) conflict() error {
+	if p.idSince != event.Unset {
+		return cell.Errorf(cell.IDConflict, "sandbox %.200q: another change has had the id of this %s, or the journal no longer has every id since %v",
+			p.event.Sandbox, p.step, p.idSince)
+	}
 	if p.mustRepeat && p.event.Dimensions == nil && len(p.event.Values) > 0 {
 		return cell.Errorf(cell.Invalid, `sandbox %.200q: the history's %s of %v has meters that were never saved, and no dimensions: `+
 			`give it "dimensions", and an "id" of its own`, p.event.Sandbox, p.step, p.event.Time)
@@ -182,12 +187,15 @@ func (c *Core) restateOld(p *Pending, agedInQueue bool) bool {
 		return p.bareStop
 	}
 	// The sandbox ran with these terms at the horizon, unless the host has been down since.
-	oldest := c.horizon()
-	current := len(from) == 1 || from[1].at > oldest
+	oldest, at := c.horizon(), Moment{}
+	if p.event.Time > oldest.Add(appendMargin) { // the journal has forgotten ids early, and the sandbox may not have run at the horizon
+		at = p.moment()
+	}
+	current := len(from) == 1 || from[1].at > max(oldest, at.Time)
 	// If a tracker has run since that time and not known of the change, then a very slow clock dated it.
 	unsaved := agedInQueue || c.lastEvent < min(oldest, p.event.Time.Add(c.cfg.Lease))
 	if current && unsaved && (len(c.breaks) == 0 || c.breaks[len(c.breaks)-1].Up < p.event.Time) {
-		c.say(s, renewal, Moment{}).terms = from[0].terms
+		c.say(s, renewal, at).terms = from[0].terms
 	}
 	return false
 }

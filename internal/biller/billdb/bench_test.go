@@ -1,110 +1,134 @@
 package billdb
 
 import (
-	"database/sql"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
-	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+	"github.com/larchpoint/plimsoll/internal/biller/sums"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var (
 	monthTenants = flag.Int("tenants", 20_000, "in BenchmarkMonth")
-	monthHours   = flag.Int("hours", 745, "in BenchmarkMonth")
+	monthHours   = flag.Int("hours", 744, "in BenchmarkMonth")
+	monthDB      = flag.String("month-db", "", "the only database of BenchmarkMonth, which fills it if need be, and keeps it")
 )
 
-// BenchmarkMonth reads a database of 20,000 tenants and 745 hours, which takes up to a minute and 1.3 GB to make.
+// monthRows returns a row with two lines for nine tenants in ten. Three lines in five have a meter, and one in five ran for a part of the hour.
+func monthRows(r *rand.Rand, tenants int) (kept []billing.Line) {
+	rows, clerk := newRows(tenants), lines.Clerk{Ledger: new(lines.Room).NewLedger()}
+	for i := range rows {
+		for n := range 2 {
+			micros := uint64(time.Hour.Microseconds()) * (1 + r.Uint64N(8))
+			if r.IntN(5) == 0 {
+				micros = 1 + r.Uint64N(micros)
+			}
+			row, charge := &rows[i], lines.Time{{micros}, {2000 * micros}, {4096 * micros}}
+			row.Events += micros / 2e7
+			row.Running.Add(charge[0])
+			row.Sized[0].Add(charge[1])
+			row.Sized[1].Add(charge[2])
+			account, dimensions := lines.Account{Tenant: uint32(i)}, sets.Dimensions(fmt.Sprintf(`{"gpu_type":"type-%d","region":"region-%d"}`, n, i%8))
+			if clerk.AddTime(account, dimensions, "", &charge); (2*i+n)%5 < 3 {
+				clerk.AddMeter(account, dimensions, "tokens", billing.Sum{1 + r.Uint64N(1e6)})
+			}
+		}
+	}
+	clerk.Flush()
+	rows.finish(clerk.Ledger)
+	for _, row := range rows {
+		if r.IntN(10) > 0 {
+			kept = append(kept, row)
+		}
+	}
+	return kept
+}
+
+// BenchmarkMonth reads a database of 20,000 tenants and 744 hours, which takes up to a minute and 3 GB to make.
 func BenchmarkMonth(b *testing.B) {
-	for name, dsn := range map[string]func(testing.TB) string{
+	dsns := map[string]func(testing.TB) string{
 		"sqlite":   func(b testing.TB) string { return b.TempDir() + "/bills.db" },
 		"postgres": func(b testing.TB) string { _, url := billingtest.Postgres(b); return url },
-	} {
+	}
+	if *monthDB != "" {
+		dsns = map[string]func(testing.TB) string{"given": func(testing.TB) string { return *monthDB }}
+	}
+	for name, dsn := range dsns {
 		b.Run(name, func(b *testing.B) {
-			tenants, hours := *monthTenants, *monthHours
-			db, lines := openNew(b, dsn(b)), make([]billing.Line, tenants)
-			s := load(b, db)
-			for n := range hours {
-				for i := range lines {
-					micros := rand.Uint64N(1e11)
-					lines[i] = billing.Line{Tenant: fmt.Sprint("tenant-", i), Usage: billing.Usage{
-						Events: micros / 2e7, Running: billing.Sum{micros}, Sized: [2]billing.Sum{{micros * 2000}, {micros * 4096}},
-					}}
-				}
-				testkit.Check(b, s.Write(b.Context(), hour(n, lines...)))
+			db := openNew(b, dsn(b))
+			if testkit.Must(db.ClosedThrough(b.Context())) < hourStart(*monthHours) {
+				fillMonth(b, db)
 			}
-			if db.dialect == postgres {
-				testkit.Must(db.sql.Exec("ANALYZE")) // as autovacuum would have
-			}
-			tenant := func() string { return lines[rand.N(tenants)].Tenant }
-			count := func(name string, want int, rows func() int) {
-				b.Run(name, func(b *testing.B) {
-					for b.Loop() {
-						if got := rows(); got != want {
-							b.Fatalf("%d rows, want %d", got, want)
-						}
-					}
-				})
-			}
-			view := func(condition string, args ...any) (n int) {
-				testkit.Check(b, db.sql.QueryRow("SELECT count(*), sum(running_us) FROM bills WHERE "+condition, args...).Scan(&n, new(any)))
-				return n
-			}
-			start, day := int64(billingtest.Start), 24*time.Hour.Microseconds()
-			count("tenant", hours, func() (n int) {
-				for _, err := range db.TenantRows(b.Context(), tenant(), 0, 0) {
-					testkit.Check(b, err)
-					n++
-				}
-				return n
-			})
-			count("tenant-sql", hours, func() int { return view("tenant = $1", tenant()) })
-			count("tenant-range-sql", min(hours, 720), func() int {
-				return view("tenant = $1 AND window_start >= $2 AND window_start < $3", tenant(), start, start+30*day)
-			})
-			if db.dialect == postgres {
-				count("month", hours*tenants, func() int { return sumPages(b, db, (tenants+pagedTenants-1)/pagedTenants) })
-			}
-			count("window-sql", tenants, func() int { return view("window_start = $1", start+day) })
-			count("day-sql", 24*tenants, func() int { return view("window_start >= $1 AND window_start < $2", start, start+day) })
-			count("month-sql", hours*tenants, func() int { return view("events >= 0") })
+			readMonth(b, db)
 		})
 	}
 }
 
-// sumPages adds up each tenant's rows, a sheet at a time on eight sessions, and returns how many there were.
-func sumPages(b *testing.B, db *DB, sheets int) int {
-	query := "SELECT " + db.storedSheet(schemaVersion, "sheets") + " FROM sheets AS s WHERE sheet = $1"
-	var count atomic.Int64
-	testkit.Check(b, spread.Tasks(8, sheets, func(_, sheet int) error {
-		var row billing.Line
-		sums := map[string]*billing.Usage{}
-		_, err := all(b.Context(), db.sql, query, []any{sheet}, func(rows *sql.Rows) (data sql.RawBytes, err error) {
-			testkit.OK(rows.Scan(&data))
-			page := testkit.Must(billtext.ParsePage(data))
-			for i, tenant := range page.Tenants {
-				testkit.Must(page.Row(i, &row))
-				sum := sums[tenant]
-				if sum == nil {
-					sum = new(billing.Usage)
-					sums[tenant] = sum
+func fillMonth(b *testing.B, db *DB) {
+	var hours [7][]billing.Line
+	r, s := rand.New(rand.NewPCG(1, 1)), load(b, db)
+	for i := range hours {
+		hours[i] = monthRows(r, *monthTenants)
+	}
+	for n := range *monthHours {
+		testkit.Check(b, s.Write(b.Context(), hour(n, hours[n%len(hours)]...)))
+		s.Tidy(b.Context())
+	}
+	if db.dialect == postgres {
+		testkit.Must(db.sql.Exec("ANALYZE")) // as autovacuum would have
+	}
+}
+
+func readMonth(b *testing.B, db *DB) {
+	tenant := func() string { return fmt.Sprintf("tenant-%07d", rand.N(*monthTenants)) }
+	count := func(name string, found func() int) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if found() == 0 {
+					b.Fatal("no rows")
 				}
-				sum.Events += row.Events
-				sum.Running.Add(row.Running)
-				sum.Sized[0].Add(row.Sized[0])
-				sum.Sized[1].Add(row.Sized[1])
 			}
-			count.Add(int64(len(page.Tenants)))
-			return nil, nil
 		})
-		return err
-	}))
-	return int(count.Load())
+	}
+	sum := func(tenant string, withLines bool) (n int) {
+		q := SumQuery{Tenant: tenant, From: hourStart(0), To: hourStart(*monthHours), Lines: withLines}
+		testkit.Check(b, db.Sum(b.Context(), q, func(string, *sums.Total) error { n++; return nil }))
+		return n
+	}
+	view := func(condition string, args ...any) (n int) {
+		testkit.Check(b, db.sql.QueryRow("SELECT count(*), sum(running_us) FROM bills WHERE "+condition, args...).Scan(&n, new(any)))
+		return n
+	}
+	testkit.Must(db.sql.Exec("DELETE FROM subtotals"))
+	count("tenant-sum", func() int { return sum(tenant(), false) })
+	count("tenant-sum-lines", func() int { return sum(tenant(), true) })
+	count("all-sum", func() int { return sum("", false) })
+	count("all-sum-lines", func() int { return sum("", true) })
+	count("subtotals", func() int {
+		testkit.Must(db.sql.Exec("DELETE FROM subtotals"))
+		return testkit.Must(db.MakeSubtotals(b.Context(), func() {}))
+	})
+	count("tenant-by-day", func() int { return sum(tenant(), false) })
+	count("tenant-by-day-lines", func() int { return sum(tenant(), true) })
+	count("all-by-day", func() int { return sum("", false) })
+	count("all-by-day-lines", func() int { return sum("", true) })
+	count("tenant-rows", func() (n int) {
+		for _, err := range db.TenantRows(b.Context(), tenant(), 0, 0) {
+			testkit.Check(b, err)
+			n++
+		}
+		return n
+	})
+	count("tenant-sql", func() int { return view("tenant = $1", tenant()) })
+	count("window-sql", func() int { return view("window_start = $1", int64(hourStart(24))) })
+	count("day-sql", func() int {
+		return view("window_start >= $1 AND window_start < $2", int64(hourStart(0)), int64(hourStart(24)))
+	})
 }

@@ -197,8 +197,8 @@ func FuzzPage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		data := crc.Seal(slices.Clone(body))
-		page, err := billtext.ParsePage(data)
-		if err != nil {
+		var page billtext.Page
+		if !billtext.IsPage(data) || page.Parse(data) != nil {
 			return
 		}
 		piece := testkit.Must(billtext.ParsePiece(nil, data))
@@ -215,7 +215,7 @@ func FuzzPage(f *testing.F) {
 			}
 		}
 		data[len(body)/2] ^= 1
-		if _, err := billtext.ParsePage(data); !errors.Is(err, billing.ErrBadState) {
+		if _, err := billtext.ParsePiece(nil, data); !errors.Is(err, billing.ErrBadState) {
 			t.Errorf("with a bit flipped: %v", err)
 		}
 	})
@@ -262,6 +262,36 @@ func TestStagedPagesCountOnlyOnceTheirWindowIsCommitted(t *testing.T) {
 	}
 }
 
+// A biller thaws after the other has closed its window, stages that, and is killed.
+func TestBug3741NoPagesAreStagedAfterTheirWindowsCommit(t *testing.T) {
+	_, url := billingtest.Postgres(t)
+	db, write := openNew(t, url), hour(0, rowsWithLines(20_000, 5)...)
+	winner, thawed := load(t, db), load(t, db)
+	testkit.Check(t, winner.Write(t.Context(), write))
+	stageOnly(t, thawed, write)
+	var batches int
+	if testkit.Check(t, db.sql.QueryRow("SELECT count(DISTINCT batch) FROM bill_pages").Scan(&batches)); batches != 1 {
+		t.Errorf("there are %d batches", batches)
+	}
+}
+
+// Either biller locks the head to note a dropped host, and that overtakes nobody.
+func TestBug4260PagesAreKeptWhileTheHeadIsLocked(t *testing.T) {
+	_, url := billingtest.Postgres(t)
+	db := openNew(t, url)
+	session, written := load(t, db), make(chan error, 1)
+	testkit.Check(t, db.transact(t.Context(), nil, func(tx *transaction) error {
+		_, err := lockPin(t.Context(), tx)
+		go func() { written <- session.Write(t.Context(), hour(0, rowsWithLines(3)...)) }()
+		testkit.Eventually(t, "the commit waits for the head", func() (waits bool) {
+			testkit.Check(t, db.sql.QueryRow("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted").Scan(&waits))
+			return waits
+		})
+		return err
+	}))
+	testkit.Check(t, <-written)
+}
+
 // A biller dies after staging. The window then closes with no rows, since their cell is lost.
 func TestBug2270AbandonedPiecesOfAClosedWindowAreNoContradiction(t *testing.T) {
 	_, url := billingtest.Postgres(t)
@@ -275,7 +305,7 @@ func TestBug2270AbandonedPiecesOfAClosedWindowAreNoContradiction(t *testing.T) {
 // toFormat5 returns the statements that give a database the tables of release 0.4. It must have no pages.
 func toFormat5(db *DB) string {
 	if db.dialect == postgres {
-		return "DROP TABLE bill_pages CASCADE; " + billingtest.ToFormat5
+		return "DROP TABLE bill_pages, passing_pages CASCADE; " + billingtest.ToFormat5
 	}
 	return billingtest.ToFormat5
 }

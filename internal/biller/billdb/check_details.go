@@ -59,8 +59,10 @@ func (d *dialect) checkDetails(ctx context.Context, q querier, format int, from 
 			return err
 		}
 	}
-	const query = `SELECT coalesce((SELECT window_start FROM %s WHERE %s AND window_start >= $1
-		AND window_start > (SELECT coalesce(max(window_start), 0) FROM %s) ORDER BY window_start LIMIT 1), 0)`
+	// The windows have one lower bound. Of two, SQLite would search by the first, and so read the whole table.
+	const query = `SELECT coalesce((SELECT window_start FROM %s WHERE %s AND window_start >= (
+		SELECT CASE WHEN reach < $1 THEN $1 ELSE reach + 1 END FROM (SELECT coalesce(max(window_start), 0) AS reach FROM %s) AS short
+	) ORDER BY window_start LIMIT 1), 0)`
 	for _, l := range d.lacks(format) {
 		if format < l.since {
 			continue

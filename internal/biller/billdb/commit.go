@@ -25,10 +25,16 @@ type Write struct {
 	Checkpoint *core.Checkpoint
 	// Await, if set, returns once the Streams have stored the pages that the checkpoint needs. The bills are prepared meanwhile.
 	Await func(context.Context) error
+	// Staged is set by Write, to when the bills were prepared.
+	Staged time.Time
 }
 
 // Write stores all of w or none of it.
 func (s *Session) Write(ctx context.Context, w *Write) error {
+	amendments, err := s.newAmendments(ctx, w.Windows)
+	if err != nil {
+		return err
+	}
 	next := s.head
 	s.directory.begin()
 	for _, tenant := range w.Tenants {
@@ -51,13 +57,13 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		bills.staging.drop(ctx)
 		return err
 	}
-	if w.Await != nil {
+	if w.Staged = time.Now(); w.Await != nil {
 		if err := w.Await(ctx); err != nil {
 			return err
 		}
 	}
 	s.untidy = bills.rows >= manyRows
-	err := s.commit(ctx, next, func(tx *transaction) error {
+	err = s.commit(ctx, next, func(tx *transaction) error {
 		if s.untidy {
 			if err := s.db.putOffTidying(ctx, tx); err != nil {
 				return err
@@ -83,7 +89,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		}
 		err := bills.insert(ctx, s.db, tx)
 		if err == nil {
-			err = s.db.insert(ctx, tx, pageTable(w.Pages), runRows)
+			err = s.db.insert(ctx, tx, pageTable(w.Pages), runRows, amendments)
 		}
 		if err == nil {
 			err = writeRecoveries(ctx, tx, recoveries)
@@ -107,7 +113,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		}
 		return s.db.keepCheckpoints(ctx, tx, kept)
 	})
-	if errors.Is(err, ErrOvertaken) || errors.Is(err, errUnstaged) || err == nil && s.repeated {
+	if errors.Is(err, errUnstaged) {
 		bills.staging.drop(ctx)
 	}
 	if err != nil {
@@ -177,7 +183,7 @@ func (s *Session) Garbage() (files []int64) {
 	last := s.checkpoints[len(s.checkpoints)-1]
 	for _, file := range s.files {
 		needed := slices.ContainsFunc(s.checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
-		if !needed && file < last.File && file != last.Merging && !slices.Contains(s.spared, file) {
+		if !needed && file < last.File && file != last.Merging && !slices.Contains(s.spared, file) && time.Since(s.unswept[file]) > binPatience {
 			files = append(files, file)
 		}
 	}
@@ -191,21 +197,41 @@ func (s *Session) Sweep(ctx context.Context) error { return s.sweepFor(ctx, 50*t
 func (s *Session) sweepFor(ctx context.Context, long time.Duration) error {
 	const pagesPerStatement = 32
 	const lastPages = "file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last DESC LIMIT $2)"
-	garbage, gone := s.Garbage(), 0
+	if s.streams == nil { // which have the bins
+		return s.Touch(ctx)
+	}
+	garbage := s.Garbage()
+	var gone, held []int64
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
-		for began, more := time.Now(), true; gone < len(garbage) && more; more = time.Since(began) < long {
-			deleted, err := affected(tx.ExecContext(ctx, "DELETE FROM pages WHERE "+lastPages, garbage[gone], pagesPerStatement))
+		for began, more := time.Now(), true; len(garbage) > 0 && more; more = time.Since(began) < long {
+			file := garbage[0]
+			deleted, err := affected(tx.ExecContext(ctx, "DELETE FROM pages WHERE "+lastPages, file, pagesPerStatement))
 			if err != nil {
 				return err
 			}
-			if tx.count("pages", -deleted); deleted < pagesPerStatement {
-				gone++
+			if tx.count("pages", -deleted); deleted == pagesPerStatement {
+				continue
+			}
+			emptied, err := s.streams.emptyBins(ctx, tx, file)
+			if err != nil {
+				return err
+			}
+			if garbage = garbage[1:]; emptied {
+				gone = append(gone, file)
+			} else {
+				held = append(held, file)
 			}
 		}
 		return nil
 	})
-	if err == nil {
-		s.files = slices.DeleteFunc(s.files, func(file int64) bool { return slices.Contains(garbage[:gone], file) })
+	if err != nil {
+		return err
 	}
-	return err
+	s.streams.free(gone)
+	s.files = slices.DeleteFunc(s.files, func(file int64) bool { return slices.Contains(gone, file) })
+	maps.DeleteFunc(s.unswept, func(file int64, _ time.Time) bool { return slices.Contains(gone, file) })
+	for _, file := range held {
+		s.unswept[file] = time.Now()
+	}
+	return nil
 }

@@ -99,8 +99,9 @@ func readParts(ctx context.Context, q querier) (map[event.Time]uint64, error) {
 
 // checkEarly refuses rows of open windows that the other tables do not account for, and the reverse.
 func checkEarly(ctx context.Context, q querier, h head, lastSheet event.Time) error {
+	// The addition keeps the database from walking all the commits in search of an open window.
 	const query = `SELECT coalesce((SELECT max(closed_through) FROM closed_tenants), 0), coalesce((SELECT max(commit_number) FROM sheets), 0),
-		coalesce((SELECT max(commit_number) FROM sheets WHERE window_start >= $1), 0), coalesce((SELECT max(commit_number) FROM parts), 0)`
+		coalesce((SELECT max(commit_number + 0) FROM sheets WHERE window_start >= $1), 0), coalesce((SELECT max(commit_number) FROM parts), 0)`
 	var through event.Time
 	var lastCommit, lastEarlySheet, lastPart int64
 	if err := q.QueryRowContext(ctx, query, int64(h.closedThrough)).Scan(&through, &lastCommit, &lastEarlySheet, &lastPart); err != nil {

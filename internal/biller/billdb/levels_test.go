@@ -60,7 +60,8 @@ func TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade(t *testing.T) {
 	admin, dsn := billingtest.Postgres(t)
 	testkit.Must(admin.Exec(t.Context(), toFormat5(openNew(t, dsn))+`CREATE ROLE "Invoices"; GRANT SELECT ON windows TO "Invoices"`))
 	testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
-	for table, want := range map[string]bool{"part_losses": true, "bill_pages": true, "pages": false} {
+	// pg_dump reads each partition by itself (bug 4080).
+	for table, want := range map[string]bool{"part_losses": true, "bill_pages": true, "passing_pages_0": true, "pages": false} {
 		var reads bool
 		if err := admin.QueryRow(t.Context(), "SELECT has_table_privilege('Invoices', $1, 'SELECT')", table).Scan(&reads); err != nil || reads != want {
 			t.Errorf("whether it may read %s: %v, %v", table, reads, err)

@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -18,7 +19,7 @@ var ErrWentBack = errors.New("the database has gone back while it was being read
 // is closed now. Nothing else may use db meanwhile.
 func (db *DB) BeginListing(ctx context.Context) (Closed, error) {
 	closed, err := db.Closed(ctx)
-	db.listed = &closed
+	db.listed.Store(&closed)
 	return closed, err
 }
 
@@ -36,7 +37,7 @@ func (db *DB) reading(ctx context.Context) reading {
 }
 
 func (db *DB) readListed(ctx context.Context, work func(querier) error) error {
-	if db.listed == nil {
+	if db.listed.Load() == nil {
 		return work(db.sql)
 	}
 	return db.transact(ctx, snapshot, func(tx *transaction) error {
@@ -45,6 +46,22 @@ func (db *DB) readListed(ctx context.Context, work func(querier) error) error {
 		}
 		return work(tx)
 	})
+}
+
+// readByIndexes is reading, in one transaction that only walks indexes.
+func (db *DB) readByIndexes(ctx context.Context, work func(querier) error) error {
+	err := db.transact(ctx, snapshot, func(tx *transaction) error {
+		if db.dialect == postgres {
+			if _, err := tx.ExecContext(ctx, "SELECT 1"+walkIndexes); err != nil {
+				return err
+			}
+		}
+		if err := db.checkListed(ctx, tx); err != nil {
+			return err
+		}
+		return work(tx)
+	})
+	return cmp.Or(db.checkFormat(ctx), err)
 }
 
 // ErrUpgraded says that a biller changed the database's format during a listing.
@@ -64,9 +81,13 @@ func (db *DB) checkFormat(ctx context.Context) error {
 }
 
 func (db *DB) checkListed(ctx context.Context, q querier) error {
+	listed := db.listed.Load()
+	if listed == nil {
+		return nil
+	}
 	if !db.released {
 		// The tenants may be many, and one biller's commits are one history.
-		if h, err := readHead(ctx, q); err != nil || h.writer == db.listed.writer && h.commitNumber >= db.listed.Commit {
+		if h, err := readHead(ctx, q); err != nil || h.writer == listed.writer && h.commitNumber >= listed.Commit {
 			return err
 		}
 	}
@@ -74,10 +95,10 @@ func (db *DB) checkListed(ctx context.Context, q querier) error {
 	if err != nil {
 		return err
 	}
-	if !now.Includes(*db.listed) {
+	if !now.Includes(*listed) {
 		return ErrWentBack
 	}
-	db.listed.writer, db.listed.Commit = now.writer, now.Commit
+	db.listed.Store(&Closed{Whole: listed.Whole, Tenants: listed.Tenants, writer: now.writer, Commit: now.Commit})
 	return nil
 }
 

@@ -27,11 +27,11 @@ type DB struct {
 	place       string // see Created
 	created     bool
 	writes      bool
-	current     bool          // it must not be a standby, which may lag
-	follows     bool          // see OpenFollowing
-	listed      *Closed       // see BeginListing
-	timedOut    atomic.Bool   // whether contend last did
-	frozenAfter time.Duration // for tests; see contend
+	current     bool                   // it must not be a standby, which may lag
+	follows     bool                   // see OpenFollowing
+	listed      atomic.Pointer[Closed] // see BeginListing
+	timedOut    atomic.Bool            // whether contend last did
+	frozenAfter time.Duration          // for tests; see contend
 	// turn has SQLite's writers take turns in order. The file's own lock would let a busy one keep out the others.
 	turn chan struct{}
 }

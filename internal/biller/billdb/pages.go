@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -38,10 +39,11 @@ func (p pageStore) Put(pages []history.Page) error {
 }
 
 func (p pageStore) Scan(file, from int64, limit int) ([]history.Page, error) {
-	const query = "SELECT file, last, data FROM pages WHERE file = $1 AND last >= $2 ORDER BY last LIMIT $3"
+	query := "SELECT file, last, data FROM " + p.db.everyPage() + " WHERE file = $1 AND last >= $2 ORDER BY last LIMIT $3"
 	return all(p.ctx, p, query, []any{file, from, limit}, scanPage)
 }
 
+// Find is only for the archive, which is never in a bin.
 func (p pageStore) Find(files, numbers []int64) ([]history.Page, error) {
 	query := fmt.Sprintf(`SELECT pages.file, pages.last, data FROM (
 		SELECT DISTINCT files.value AS file, (SELECT min(last) FROM pages WHERE file = files.value AND last >= numbers.value) AS last
@@ -67,7 +69,17 @@ func (e *LagError) Error() string {
 
 // Explain is billing.Explain on the last checkpoint. That must have reached to, and every
 // adjustment for that time.
-func (db *DB) Explain(ctx context.Context, options billing.Options, tenant string, from, to event.Time) (stays []billing.Stay, err error) {
+func (db *DB) Explain(ctx context.Context, options billing.Options, tenant string, from, to event.Time) ([]billing.Stay, error) {
+	return db.ExplainSandbox(ctx, options, tenant, "", from, to)
+}
+
+// ExplainSandbox is Explain for one sandbox, which reads only its shard, or for all if that is empty.
+func (db *DB) ExplainSandbox(ctx context.Context, options billing.Options, tenant, sandbox string, from, to event.Time) (stays []billing.Stay, err error) {
+	shards := ident.AllShards
+	if sandbox != "" {
+		shards.First = int(ident.KeyOf(tenant, sandbox)[0])
+		shards.End = shards.First + 1
+	}
 	if db.released {
 		return nil, fmt.Errorf("%w until `plimsoll tally` has upgraded it", ErrNoHistory)
 	}
@@ -88,7 +100,8 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 			return err
 		}
 		options.Pages, options.Legacy = pageStore{ctx, db, tx}, migrate.Legacy{}
-		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)
+		stays, err = billing.ExplainShards(options, last.State, tenant, shards, max(from, last.Since), to)
+		stays = slices.DeleteFunc(stays, func(s billing.Stay) bool { return sandbox != "" && s.Sandbox != sandbox })
 		return err
 	})
 	if err != nil {
@@ -98,7 +111,7 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		if err != nil {
 			return nil, err
 		}
-		if from <= a.For && a.For < to {
+		if from.Window(options.Window) <= a.For && a.For < to {
 			return nil, &LagError{reached}
 		}
 	}

@@ -11,10 +11,10 @@ import (
 )
 
 // Table row_counts says how many rows each of the other tables has, and changes in the same transactions. So a restore
-// that lacks a table, or any of its rows, shows. Provisional rows and the roster are not counted, as they come back by themselves.
+// that lacks a table, or any of its rows, shows. Provisional rows, subtotals and the roster are not counted, as they come back by themselves.
 
 // allCounted adds the tables of format 7.
-var allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, schema.Counted...)
+var allCounted = append([]string{"amendments", "tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, schema.Counted...)
 
 // counted returns the tables that the database's format counts.
 func (db *DB) counted() []string {
@@ -110,7 +110,7 @@ func checkCounts(ctx context.Context, q querier, format int, tables []string) er
 	}
 	total := "total"
 	if slices.Contains(tables, "page_streams") {
-		total = "CAST(total + CASE name WHEN 'pages' THEN (SELECT coalesce(sum(sent), 0) FROM page_streams) ELSE 0 END AS BIGINT)"
+		total = "CAST(total + CASE name WHEN 'pages' THEN (SELECT coalesce(sum(sent - passing), 0) FROM page_streams) ELSE 0 END AS BIGINT)"
 	}
 	names, err := all(ctx, q, "SELECT name, "+total+", coalesce("+countOf(tables)+", total) FROM row_counts", nil, func(rows *sql.Rows) (name string, err error) {
 		var written, found int64

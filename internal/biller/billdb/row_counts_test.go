@@ -13,7 +13,7 @@ import (
 
 func TestEveryTableThatARestoreNeedsIsCounted(t *testing.T) {
 	db := openNew(t, filepath.Join(t.TempDir(), "bills.db"))
-	known := append([]string{"biller", "biller_trace", "drafts", "row_counts"}, allCounted...)
+	known := append([]string{"biller", "biller_trace", "drafts", "row_counts", "subtotals"}, allCounted...)
 	for _, table := range testkit.Must(all(t.Context(), db.sql, "SELECT name FROM sqlite_schema WHERE type = 'table'", nil, scanOne[string])) {
 		if !slices.Contains(known, table) {
 			t.Errorf("%s is not", table)

@@ -41,6 +41,8 @@ type Session struct {
 	directory   directory
 	checkpoints []*core.Checkpoint    // oldest first
 	files       []int64               // that may have pages
+	bins        bins                  // when it was loaded
+	unswept     map[int64]time.Time   // when Sweep last failed to empty the bins of some files
 	early       core.SavedEarly       // when it was loaded
 	named       map[int]event.Time    // likewise: the end of the last window with names, by slot
 	unresolved  []billing.Unresolved  // likewise, as in core.Saved
@@ -50,6 +52,7 @@ type Session struct {
 	recoveries  map[int]core.Recovery // table cell_recoveries, by slot
 	lastLives   []uint64              // of the last window that it has committed, or else of the checkpoint
 	notedRuns   map[slotRun]bool      // in table run_hosts
+	amended     map[string]bool       // some of the ids in table amendments
 	least       int64                 // number for a commit
 	byTenant    bool                  // as in Closed
 	sent        sentCounts            // when it was loaded
@@ -58,7 +61,6 @@ type Session struct {
 	untidy      bool                  // whether the last Write has left work for Tidy
 	open        openWindows
 	writesText  bool // for tests: whether PostgreSQL gets JSON too, as from release 0.5
-	repeated    bool // whether the last commit has found that an earlier try was committed
 	followed    bool // whether Follow has found commits, and the Session has made none since
 }
 
@@ -97,6 +99,10 @@ func (s *Session) load(ctx context.Context, tx *transaction, unresolvedFrom even
 			SELECT min(file) FROM pages UNION ALL SELECT (SELECT min(file) FROM pages WHERE file > found.file) FROM found WHERE file IS NOT NULL)
 			SELECT file FROM found WHERE file IS NOT NULL`
 	if s.files, err = all(ctx, tx, files, nil, scanOne[int64]); err != nil {
+		return err
+	}
+	s.unswept = map[int64]time.Time{}
+	if err := s.loadBins(ctx, tx); err != nil {
 		return err
 	}
 	if s.db.writes {
@@ -197,10 +203,15 @@ var errSwap = errors.New("the database has changed under this biller")
 
 // contend is transact for work that changes the head or the drafts, which a frozen biller may have locked.
 func (db *DB) contend(ctx context.Context, work func(*transaction) error) error {
+	return db.pastFrozen(ctx, func() error { return db.transact(ctx, nil, work) })
+}
+
+// pastFrozen makes a request that may wait for a frozen biller's lock. If the last such request timed out, it first ends that biller's session.
+func (db *DB) pastFrozen(ctx context.Context, request func() error) error {
 	if db.timedOut.Swap(false) && db.breakLock != "" {
 		_, _ = db.sql.ExecContext(ctx, db.breakLock, cmp.Or(db.frozenAfter, 30*time.Second).Seconds()) // if it is not allowed, the work can only wait
 	}
-	err := db.transact(ctx, nil, work)
+	err := request()
 	if err != nil && ctx.Err() != nil {
 		db.timedOut.Store(true)
 	}
@@ -223,7 +234,7 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 		}
 		return work(tx)
 	})
-	if s.repeated = errors.Is(err, errSwap); s.repeated {
+	if errors.Is(err, errSwap) {
 		var found head
 		found, err = readHead(ctx, s.db.sql)
 		next.commitNumber = found.commitNumber // an earlier try, with another number, may have been committed
@@ -236,7 +247,7 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 	}
 	s.head, s.followed = next, false
 	if s.streams == nil {
-		s.streams = &Streams{db: s.db, name: s.name, sent: s.sent, files: map[int64]bool{}}
+		s.streams = &Streams{db: s.db, name: s.name, sent: s.sent, files: map[int64]bool{}, bins: s.bins}
 	}
 	return nil
 }
@@ -308,7 +319,11 @@ func contradiction(format string, args ...any) error {
 }
 
 // Check refuses a database whose tables are not of one moment.
-func (db *DB) Check(ctx context.Context) error {
+func (db *DB) Check(ctx context.Context) error { return db.checkAllBut(ctx, nil) }
+
+// checkAllBut is Check, but does not count the rows of some tables.
+func (db *DB) checkAllBut(ctx context.Context, spared []string) error {
+	counted := slices.DeleteFunc(slices.Clone(db.billed(db.format())), func(table string) bool { return slices.Contains(spared, table) })
 	return db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if db.released {
 			return checkReleased(ctx, tx)
@@ -316,7 +331,7 @@ func (db *DB) Check(ctx context.Context) error {
 		if _, _, err = check(ctx, tx); err != nil {
 			return err
 		}
-		return db.checkDetails(ctx, tx, db.format(), event.Unset, db.billed(db.format()))
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, counted)
 	})
 }
 

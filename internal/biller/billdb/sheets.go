@@ -14,53 +14,58 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
-// storedRow is a row that has yet to be decoded: a line of JSON, or else a place on a page.
+// storedRow is a row that has yet to be decoded.
 type storedRow struct {
 	tenant string
 	commit int64
-	line   billtext.Line
 	page   *billtext.Page
 	index  int32
-	sheet  int32 // the page's, as in table bill_pages
+	sheet  int32 // as in table bill_pages
 }
 
 // storedRows tells apart the rows of what a sheet is stored as. If a tenant is given, it leaves out the others.
 func storedRows(data []byte, commit, sheet int64, tenant string) (rows []storedRow, err error) {
-	add := func(row storedRow) {
-		if row.commit = commit; tenant == "" || row.tenant == tenant {
-			rows = append(rows, row)
-		}
-	}
-	if len(data) > 0 && !billtext.IsPage(data) {
-		lines, err := billtext.ParseSheet(data)
-		for _, line := range lines {
-			add(storedRow{tenant: billtext.Unescape(line[0]), line: line})
-		}
-		return rows, err
-	}
-	page, err := billtext.ParsePage(data)
-	if err != nil {
+	page := new(billtext.Page)
+	if err := page.Parse(data); err != nil {
 		return nil, err
 	}
 	for i, name := range page.Tenants {
-		add(storedRow{tenant: name, page: page, index: int32(i), sheet: int32(sheet)})
+		if tenant == "" || name == tenant {
+			rows = append(rows, storedRow{name, commit, page, int32(i), int32(sheet)})
+		}
 	}
 	return rows, nil
 }
 
-// decode returns the row, for the window from start to end. It has no Lines.
+func (s *storedRow) line() billtext.Line { return s.page.Line(int(s.index)) }
+
+// decode returns the row, for the window from start to end. Only a provisional row has Lines.
 func (s *storedRow) decode(start, end event.Time, released bool) (row billing.Row, err error) {
-	if s.page == nil {
-		row = billing.Row{Start: start, End: end, Commit: s.commit}
-		return row, s.line.Parse(&row, released)
+	if released {
+		if err := s.line().EscapeMeters(); err != nil {
+			return row, err
+		}
 	}
 	var line billing.Line
 	stored, err := s.page.Row(int(s.index), &line)
 	row = line.Row(start, end)
 	if row.Commit = s.commit; stored.Count > 0 {
-		row.Stored = billing.StoredLines{FirstPiece: int(pieceNumber(int64(s.sheet), int64(stored.FirstPiece))), Count: stored.Count}
+		row.Stored = billing.StoredLines{FirstPiece: int(firstPiece(s.page, int64(s.sheet), stored)), Count: stored.Count}
+	}
+	if err == nil && s.commit == 0 && row.Stored.Count > 0 {
+		if row.Lines, err = s.line().DraftLines(); row.Lines != nil {
+			row.Stored = billing.StoredLines{}
+		}
 	}
 	return row, err
+}
+
+// firstPiece returns the number of the first piece of a row on some sheet.
+func firstPiece(page *billtext.Page, sheet int64, stored billing.StoredLines) int64 {
+	if page.IsPacked() {
+		return pieceNumber(sheet, int64(stored.FirstPiece))
+	}
+	return int64(stored.FirstPiece)
 }
 
 // sheet is rows of one window, or of its adjustments for one other.

@@ -34,11 +34,15 @@ func (s *Snapshot) Adjustments(ctx context.Context, parts []RowPart) (map[*billi
 		if err := found.Scan(&sheet.Commit, &sheet.Window, &adjusted, &sheet.Number, &sheet.text); err != nil {
 			return adjusted, err
 		}
-		adjustments, err := sheet.Rows()
-		for _, a := range adjustments {
-			row := rows[rowKey{a.Start, a.Tenant}]
+		adjustments, err := storedRows(sheet.text, max(sheet.Commit, releasedCommit), sheet.Number, "")
+		for _, adjustment := range adjustments {
+			row := rows[rowKey{sheet.Window, adjustment.tenant}]
 			if row == nil {
 				continue
+			}
+			a, err := adjustment.decode(sheet.Window, event.Unset, false)
+			if err != nil {
+				return adjusted, err
 			}
 			byRow[row] = append(byRow[row], Adjustment{adjusted, a})
 			if a.Stored.Count > 0 {

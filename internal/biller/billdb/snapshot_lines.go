@@ -132,7 +132,11 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 func (p RowPart) linesIn(stored *billtext.Piece, parser *billtext.LineParser) ([]billing.RowLine, error) {
 	found, err := parser.LinesOf(stored, p.Row.Tenant)
 	if err == nil && len(found) != p.Len() {
-		err = contradiction("table `line_pieces` or `bill_pages` lacks lines of tenant %q for window %v", p.Row.Tenant, p.Row.Start)
+		err = lacksLines(p.Row.Tenant, p.Row.Start)
 	}
 	return found, err
+}
+
+func lacksLines(tenant string, start event.Time) error {
+	return contradiction("table `line_pieces` or `bill_pages` lacks lines of tenant %q for window %v", tenant, start)
 }

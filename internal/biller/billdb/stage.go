@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,8 @@ import (
 // One PostgreSQL session takes data on one core. So a commit's pages are staged: several sessions write them before its
 // transaction begins, and none waits for a sync, since the commit's own covers all that is before it in the server's log. Each try has
 // a random batch number, and nobody sees a batch until the commit adds it to table line_batches.
+//
+// A commit deletes the other batches of its windows. None can come after that, since pages stay only if the head is still the one that their Session knows.
 const (
 	stageSessions = 8
 	// linesPerSession is how many rows and lines are worth a further session.
@@ -34,6 +37,7 @@ var errUnstaged = errors.New("it lacks pages that were just written for a window
 type staging struct {
 	db      *DB
 	batch   int64
+	after   int64 // the number of the last commit
 	sheets  []stagedSheet
 	starts  []int64 // of their windows
 	batches table   // line_batches
@@ -49,8 +53,8 @@ type stagedSheet struct {
 	row    func(i int) *billing.Line
 }
 
-func (db *DB) newStaging() *staging {
-	return &staging{db: db, batch: rand.Int64(), batches: table{name: "line_batches"}}
+func (s *Session) newStaging() *staging {
+	return &staging{db: s.db, batch: rand.Int64(), after: s.commitNumber, batches: table{name: "line_batches"}}
 }
 
 // isEmpty is true of nil too, which SQLite has.
@@ -92,16 +96,22 @@ func (s *staging) write(ctx context.Context) error {
 		}
 		return nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for range min(1+s.lines/linesPerSession, stageSessions, len(s.sheets)) {
-		group.Go(func() error { return s.copySheets(ctx, next) })
-	}
-	return group.Wait()
+	return s.db.pastFrozen(ctx, func() error {
+		group, ctx := errgroup.WithContext(ctx)
+		for range min(1+s.lines/linesPerSession, stageSessions, len(s.sheets)) {
+			group.Go(func() error { return s.copySheets(ctx, next) })
+		}
+		return group.Wait()
+	})
 }
 
 // copySheets makes one round trip. The server stores the first pages while the later ones are encoded.
 func (s *staging) copySheets(ctx context.Context, next func() *stagedSheet) error {
-	const copyPages = "SET LOCAL synchronous_commit = off; COPY bill_pages FROM STDIN (FORMAT binary)"
+	// The server runs the last statement without waiting for the client, so a biller that freezes holds no lock on the head.
+	// It waits for whoever has locked the head, since most such transactions leave the commit's number alone.
+	copyPages := fmt.Sprintf(`SET LOCAL synchronous_commit = off; COPY bill_pages FROM STDIN (FORMAT binary);
+		DELETE FROM bill_pages WHERE window_start = ANY (ARRAY%s) AND batch = %d
+		AND NOT EXISTS (SELECT 1 FROM biller WHERE commit_number = %d FOR SHARE)`, jsonText(s.starts), s.batch, s.after)
 	conn, err := s.db.sql.Conn(ctx)
 	if err != nil {
 		return err

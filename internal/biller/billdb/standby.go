@@ -20,6 +20,13 @@ func (db *DB) Leader(ctx context.Context) (string, error) {
 	return h.writer, err
 }
 
+// Activity returns the name of that Session, and a number that changes whenever it has committed or stored a page.
+func (db *DB) Activity(ctx context.Context) (leader string, work int64, err error) {
+	const query = "SELECT writer, commit_number + (SELECT CAST(sum(sent) AS BIGINT) FROM page_streams) FROM biller"
+	err = db.sql.QueryRowContext(ctx, query).Scan(&leader, &work)
+	return leader, work, err
+}
+
 // Follow brings a Session that has committed nothing up to date with the Leader's commits. It returns ErrOvertaken
 // if anyone else has committed, if commits have been lost, or if a file that the caller needs is no longer whole.
 func (s *Session) Follow(ctx context.Context, needed []int64) error {
@@ -64,7 +71,7 @@ func (db *DB) checkWhole(ctx context.Context, q querier, files []int64) error {
 // writingSessions is a query for PostgreSQL's sessions that may have locked a row which another biller needs. Every
 // transaction that does so changes the head first, or else only the drafts, or only pages of either kind.
 const writingSessions = `SELECT pid FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
-	AND relation IN (to_regclass('biller'), to_regclass('drafts'), to_regclass('pages'), to_regclass('bill_pages'))`
+	AND relation IN (to_regclass('biller'), to_regclass('drafts'), to_regclass('pages'), to_regclass('passing_pages'), to_regclass('bill_pages'))`
 
 // EndFrozenCommit ends any biller's transaction that blocks another, and has waited for its own client for longer than
 // some time. PostgreSQL allows that between billers of one role. In SQLite only the process's death frees the lock.

@@ -22,6 +22,7 @@ import (
 // the streams would wait for each other there. A Session's first commit takes all the
 // streams, and fails if any has moved since the Session last looked. So the Session knows every file, and no other can add one. Each
 // later commit fails if a stream has gone back, as in a failover. So no checkpoint names a page that has been lost.
+// Column passing counts those of the pages that went to table passing_pages, which row_counts leaves out.
 // Column progress has a transcript.Progress whose pages the writer has stored.
 
 const streamCount = 8
@@ -54,6 +55,7 @@ type Streams struct {
 	sent     sentCounts
 	doubtful [streamCount]bool // whether the last try has failed, and so may have been committed
 	files    map[int64]bool    // that have gained pages since takeFiles
+	bins     bins
 }
 
 // Streams returns the Session's, or nil until it has made a commit.
@@ -79,7 +81,7 @@ func (s *Streams) Limits() (streams, bytes int) {
 // Put stores some pages for good, and notes a Progress of earlier ones, or nil. Calls may overlap if they are for different streams.
 // After a failure, the stream's next call must have the same pages.
 func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page, progress *transcript.Progress) error {
-	const advance = "UPDATE page_streams SET sent = sent + $4, progress = $5 WHERE stream = $1 AND writer = $2 AND sent = $3 RETURNING stream"
+	const advance = "UPDATE page_streams SET sent = sent + $4, passing = passing + $5, progress = $6 WHERE stream = $1 AND writer = $2 AND sent = $3 RETURNING stream"
 	s.mu.Lock()
 	sent, doubtful := s.sent[stream], s.doubtful[stream]
 	s.doubtful[stream] = true
@@ -91,12 +93,11 @@ func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page, pro
 	}
 	if err == nil && !stored {
 		err = s.db.contend(ctx, func(tx *transaction) error {
-			rows := pageTable(pages)
-			rows.staged = true
-			if err := s.db.insert(ctx, tx, rows); err != nil {
+			lasting, passing := s.sort(stream, pages)
+			if err := s.db.insert(ctx, tx, lasting, passing); err != nil {
 				return err
 			}
-			return tx.require(ctx, 1, errSwap, advance, stream, s.name, sent, len(pages), jsonText(progress))
+			return tx.require(ctx, 1, errSwap, advance, stream, s.name, sent, len(pages), len(passing.rows), jsonText(progress))
 		})
 	}
 	if errors.Is(err, errSwap) {
@@ -108,6 +109,9 @@ func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page, pro
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sent[stream], s.doubtful[stream] = sent+int64(len(pages)), false
+	for number := range s.bins {
+		s.bins[number].streams[stream] = false
+	}
 	for _, page := range pages {
 		s.files[page.File] = true
 	}
@@ -160,7 +164,7 @@ func (s *Session) LeftTranscript(ctx context.Context) (furthest *transcript.Prog
 	}
 	for _, f := range furthest.Files { // the Leader sweeps a transcript that it has had to give up
 		var found int64
-		if err := s.db.sql.QueryRowContext(ctx, "SELECT count(*) FROM pages WHERE file = $1 AND last < $2", f.Number, f.Pages).Scan(&found); err != nil || found < f.Pages {
+		if err := s.db.sql.QueryRowContext(ctx, "SELECT count(*) FROM "+s.db.everyPage()+" WHERE file = $1 AND last < $2", f.Number, f.Pages).Scan(&found); err != nil || found < f.Pages {
 			return nil, err
 		}
 	}

@@ -169,14 +169,14 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 	read := func(work func(querier) error) error { return work(tx) }
 	for old, err := range (sheetQuery{dialect: db.dialect, format: releasedVersion, table: "released_sheets", other: "window_end"}).sheets(ctx, read, event.Unset, event.Unset) {
 		for i := 0; i < len(old.rows) && err == nil; i++ {
-			err = old.rows[i].line.EscapeMeters()
+			err = old.rows[i].line().EscapeMeters()
 		}
 		if err != nil {
 			return err
 		}
 		sheets := table{name: "sheets", columns: []string{"window_start", "sheet", "commit_number", "window_end", "lines"}}
 		sheets.batches = d.deal(len(old.rows), func(i int) string { return old.rows[i].tenant }).batches(
-			func(sheet []byte, i int) []byte { return old.rows[i].line.Append(billtext.BeginLine(sheet)) },
+			func(sheet []byte, i int) []byte { return old.rows[i].line().Append(billtext.BeginLine(sheet)) },
 			func(number int, text string) []any {
 				return []any{int64(old.start), int64(number), int64(old.other), int64(old.other), text}
 			})

@@ -21,6 +21,7 @@ type agedBook struct {
 	now, sealed event.Time
 	minute      int
 	script      minuteScript
+	namesakes   int // tenants beside t, which have the same events
 	seqs        map[agedHost]event.Seq
 	batches     []billing.Batch
 	pages       countedPages
@@ -61,10 +62,15 @@ func (a *agedBook) add(at event.Time) {
 			e.Time, e.ReportedTime = a.now, e.Time
 		}
 		var b event.Builder
+		for n := range a.namesakes {
+			other := e
+			other.Tenant = fmt.Sprint("t", n)
+			b.Add(&other)
+		}
 		b.Add(&e)
 		from := agedHost{cell, host}
-		a.seqs[from]++
-		a.batches = append(a.batches, billing.Batch{Cell: cell, Producer: event.Producer{Host: fmt.Sprint("h", host), Epoch: 1}, FirstSeq: a.seqs[from], Columns: &b.Columns})
+		a.batches = append(a.batches, billing.Batch{Cell: cell, Producer: event.Producer{Host: fmt.Sprint("h", host), Epoch: 1}, FirstSeq: a.seqs[from] + 1, Columns: &b.Columns})
+		a.seqs[from] += event.Seq(b.Len())
 	})
 	a.minute++
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
@@ -71,6 +72,8 @@ type Options struct {
 	CountsByTenant bool
 	// CloseAt says which windows close at the cutoff, and so when each event is due.
 	CloseAt fold.CloseAt
+	// Amendments, if set, is called as a window closes. It must return, among any others, all that are due in that window.
+	Amendments func() []*bills.Amendment
 
 	// Pages holds the archive and the saved states.
 	Pages history.Store
@@ -111,8 +114,8 @@ type Book struct {
 	rates   rates.Table // of the prepaid sandboxes
 	totals  *totals     // of the window that AsOf is in, or ends
 
-	savedAt     event.Time  // AsOf at the last Load, or see NoteSaved
-	reachedBack []reachBack // see NeedsSaving
+	finds Finds                   // of the open window
+	found map[foundKey]foundEvent // see LoadFinds
 
 	// Guard lets Preview overlap with the other methods. Whoever changes State from outside must hold it.
 	Guard       guard.Guard

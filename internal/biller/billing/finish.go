@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
@@ -68,6 +69,7 @@ type stripeRows struct {
 
 	adjustments []*Adjustment
 	adjusted    lines.Account // by the last of those
+	slab        memory.Slab[Adjustment]
 }
 
 // fill makes a row of each of the stripe's tenants, in the given slice.
@@ -83,7 +85,9 @@ func (s *stripeRows) fill(own []Line) {
 func (s *stripeRows) row(a lines.Account) *Line {
 	if a.Window != s.window {
 		if s.adjusted != a || s.adjustments == nil {
-			s.adjusted, s.adjustments = a, append(s.adjustments, &Adjustment{a.Window, Line{Tenant: s.tenants.Value(a.Tenant)}})
+			next := &s.slab.Take(1)[0]
+			next.For, next.Tenant = a.Window, s.tenants.Value(a.Tenant)
+			s.adjusted, s.adjustments = a, append(s.adjustments, next)
 		}
 		return &s.adjustments[len(s.adjustments)-1].Line
 	}
@@ -113,13 +117,13 @@ func (s *stripeRows) Complete(a lines.Account, sizes, meters []lines.Named, list
 
 // adjustmentsOf takes the stripes' adjustments, and puts them in order. A passed host's return can bring millions.
 func (b *Book) adjustmentsOf(parts []stripeRows) []Adjustment {
-	const nanosPerAdjustment = 300
+	const nanosPerAdjustment = 100
 	byWindow, count := map[event.Time][]*Adjustment{}, 0
-	for i := range parts {
-		for _, a := range parts[i].adjustments {
+	for _, own := range takeByTenant(parts) {
+		for _, a := range own.adjustments {
 			byWindow[a.For] = append(byWindow[a.For], a)
 		}
-		count, parts[i].adjustments = count+len(parts[i].adjustments), nil
+		count += len(own.adjustments)
 	}
 	if count == 0 {
 		return nil
@@ -129,13 +133,33 @@ func (b *Book) adjustmentsOf(parts []stripeRows) []Adjustment {
 		starts = append(starts, starts[i]+len(byWindow[window]))
 	}
 	_ = b.pool.Do(len(windows), count*nanosPerAdjustment, func(_, i int) error {
-		own := byWindow[windows[i]]
-		slices.SortFunc(own, func(a, b *Adjustment) int { return strings.Compare(a.Tenant, b.Tenant) })
-		for j, a := range own {
+		for j, a := range byWindow[windows[i]] {
 			all[starts[i]+j] = *a
 		}
 		return nil
 	})
+	return all
+}
+
+type tenantAdjustments struct {
+	tenant      string
+	adjustments []*Adjustment
+}
+
+// takeByTenant takes the stripes' adjustments, in the order of their tenants. A stripe has each tenant's together,
+// and a return adjusts hundreds of windows for each, so it is the tenants that are sorted.
+func takeByTenant(parts []stripeRows) (all []tenantAdjustments) {
+	for i := range parts {
+		for rest := parts[i].adjustments; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].Tenant == rest[0].Tenant {
+				n++
+			}
+			all, rest = append(all, tenantAdjustments{rest[0].Tenant, rest[:n]}), rest[n:]
+		}
+		parts[i].adjustments, parts[i].slab = nil, memory.Slab[Adjustment]{}
+	}
+	slices.SortFunc(all, func(a, b tenantAdjustments) int { return strings.Compare(a.tenant, b.tenant) })
 	return all
 }
 

@@ -24,12 +24,28 @@ func hasPutAway(sb *state.Sandbox) bool { return !sb.Whole || len(sb.Older()) > 
 // needsPast reports whether the steps that a sandbox has put away could change a verdict on the others.
 func (w *worker) needsPast(sb *state.Sandbox, v *rules.Verdict) bool {
 	if sb.Ended {
-		return needsEnded(v)
+		return needsEnded(v, sb.Remnants)
 	}
 	return v.NeedsPast || v.MayRepeat && w.shard.MayBeAbandoned(&sb.Key)
 }
 
-func needsEnded(v *rules.Verdict) bool { return v.NeedsLives || v.HasLoneStop || v.ChangesBoot }
+func needsEnded(v *rules.Verdict, left state.Remnants) bool {
+	return v.NeedsLives || v.ChangesBoot || left&state.Leased != 0 && v.HasLoneStop || left&state.Collected != 0 && v.WakesAbroad
+}
+
+// remnantsWith returns what a sandbox's Remnants would be once it had put away more lives, and kept the steps from a place on.
+func remnantsWith(sb *state.Sandbox, lives rules.Lives, kept event.Time) (all state.Remnants) {
+	if sb.Ended {
+		all = sb.Remnants
+	}
+	if lives.Leases > kept {
+		all |= state.Leased
+	}
+	if lives.Collected && sb.Ended { // the first lives were judged with their whole past
+		all |= state.Collected
+	}
+	return all
+}
 
 // keepLastLives gives a much reused name w.steps, and puts away the lives before its last few. It reports false,
 // and leaves the steps alone, for any other name.
@@ -59,7 +75,7 @@ func (w *worker) putAwayLives(sb *state.Sandbox, name string, steps []rules.Step
 	fits := func(lives rules.Lives) bool {
 		open = judge.Open > 0
 		left := steps[lives.Steps:]
-		return len(left) > 0 && len(left) <= mostKeptSteps && !needsEnded(judge.Bill(left))
+		return len(left) > 0 && len(left) <= mostKeptSteps && !needsEnded(judge.Bill(left), remnantsWith(sb, lives, left[0].Place))
 	}
 	rules.SortByPlace(steps)
 	lives := judge.FindLives(steps, steps[len(steps)-keptSteps].Place, fits)
@@ -71,7 +87,9 @@ func (w *worker) putAwayLives(sb *state.Sandbox, name string, steps []rules.Step
 	}
 	sb.SetText(name, sb.Older())
 	w.putAway(sb, steps[:lives.Steps])
-	sb.Ended, sb.Horizon = true, max(lives.Horizon, sb.Due+1)
+	kept := steps[lives.Steps].Place
+	sb.Remnants = remnantsWith(sb, lives, kept)
+	sb.Ended, sb.Horizon = true, max(lives.Horizon, sb.Due+1, min(lives.Leases, kept))
 	return steps[lives.Steps:]
 }
 

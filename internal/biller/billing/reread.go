@@ -54,23 +54,16 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *ev
 // reread finds the hidden renews and the labels that visitors need. Those that the trails lack come from the cells.
 func (b *Book) reread(r *round, visitors []*visitor) error {
 	var all []*search
-	earliest := event.MaxTime
 	for _, v := range visitors {
 		if len(v.inexact) == 0 || v.unjoin() {
 			continue
-		}
-		for i := range v.arrivals {
-			earliest = min(earliest, v.arrivals[i].Place)
 		}
 		for _, s := range v.inexact {
 			all = append(all, &search{visitor: v, step: s, forLabel: s.MayBeAssumed(b.unlabelled(r))})
 		}
 	}
-	if earliest != event.MaxTime {
-		b.reachedBack = append(b.reachedBack, reachBack{r.Start, r.End, earliest})
-	}
 	byCell := make([][]*search, b.Cells)
-	for _, s := range b.searchTrails(all) {
+	for _, s := range b.searchTrails(r, all) {
 		if r.rehearsal {
 			b.guessed.Store(true)
 			s.apply()
@@ -86,7 +79,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	for _, s := range slices.Concat(byCell...) {
-		if !s.hasAll() && s.peel() { // retention has dropped the start of a long step, which the bill may not need
+		if b.keepFind(r, s); !s.hasAll() && s.peel() { // retention has dropped the start of a long step, which the bill may not need
 			continue
 		}
 		if !s.apply() && r.window >= b.Since && (s.amend == nil || s.step.Last()+s.step.Reach() > b.Since) {
@@ -94,24 +87,6 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	return nil
-}
-
-// reachBack says that late events in a slice have needed hidden renews, from some place on.
-type reachBack struct{ start, end, place event.Time }
-
-// NeedsSaving reports whether a late event has needed hidden renews since the last Save, from before its own window or that
-// Save. Copies of the events since would not show those renews again.
-func (b *Book) NeedsSaving() bool {
-	return slices.ContainsFunc(b.reachedBack, func(r reachBack) bool {
-		return r.place < max(min(b.Eve(r.start), r.start), b.savedAt)-rules.Slack
-	})
-}
-
-// NoteSaved has NeedsSaving go by a save of this Book or of another biller's, since the copies will follow that.
-// That biller has kept the events before a time already, and has judged its own slices for that.
-func (b *Book) NoteSaved(asOf, keptThrough event.Time) {
-	b.savedAt = asOf
-	b.reachedBack = slices.DeleteFunc(b.reachedBack, func(r reachBack) bool { return r.end <= keptThrough })
 }
 
 // doubtVague lists a sandbox whose arrival is placed among renews that were not to be had. No search is made for those again.
@@ -129,13 +104,10 @@ func isWithin(part, whole *rules.Step) bool {
 	return part.Host == whole.Host && part.Epoch == whole.Epoch && whole.Seq <= part.Seq && part.Seq <= whole.LastSeq
 }
 
-// searchTrails takes apart the steps whose events the trails have, and returns the other searches. A late event is
+// searchTrails takes apart the steps whose events the trails or the loaded finds have, and returns the other searches. A late event is
 // mostly placed near a step's end, so it peels off a few renews at first, and more each time that a visitor comes back.
-func (b *Book) searchTrails(searches []*search) (left []*search) {
+func (b *Book) searchTrails(r *round, searches []*search) (left []*search) {
 	const perTask, nanosPerSearch, firstPeel = 256, 20_000, 4 * rules.ShownRenews
-	if b.trails == nil {
-		return searches
-	}
 	slices.SortStableFunc(searches, func(s, t *search) int { return cmp.Compare(s.step.Host, t.step.Host) })
 	tasks := slices.Collect(slices.Chunk(searches, perTask))
 	_ = b.pool.Do(len(tasks), len(searches)*nanosPerSearch, func(_, i int) error {
@@ -145,10 +117,16 @@ func (b *Book) searchTrails(searches []*search) (left []*search) {
 			if s.step.Peelable() {
 				count = min(count, firstPeel<<min(2*s.peelings, 32))
 			}
-			s.sighted, s.marks = reader.Last(trail.Journal{Host: s.step.Host, Epoch: s.step.Epoch}, s.step.LastSeq, count)
+			if b.trails != nil {
+				s.sighted, s.marks = reader.Last(trail.Journal{Host: s.step.Host, Epoch: s.step.Epoch}, s.step.LastSeq, count)
+			}
+			b.searchFinds(s, count)
 		}
 		return nil
 	})
+	for _, s := range searches {
+		b.keepFind(r, s)
+	}
 	return slices.DeleteFunc(searches, (*search).applySighted)
 }
 

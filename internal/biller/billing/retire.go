@@ -19,7 +19,7 @@ func (w *worker) retire(sb *state.Sandbox, name string, steps []rules.Step) {
 
 // putAway adds to a sandbox's older steps, and archives them if they are many.
 func (w *worker) putAway(sb *state.Sandbox, steps []rules.Step) {
-	sb.Whole = sb.Whole && !slices.ContainsFunc(steps, func(s rules.Step) bool { return s.Flags&rules.Archived != 0 })
+	sb.Whole = sb.Whole && !slices.ContainsFunc(steps, isArchived)
 	w.list = w.book.store.EncodeSteps(append(w.list[:0], sb.Older()...), steps, state.Unarchivable)
 	if len(w.list) > mostOlderBytes {
 		w.archiveList(sb, sb.Name())

@@ -1,12 +1,14 @@
 package billing_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -74,6 +76,9 @@ func TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge(t *testing.T) {
 		"it moves between cells": func(minute int, emit func(int, int, event.Type)) {
 			emit(min(minute%3, 1), 0, []event.Type{event.Claim, event.Adopt, event.Reap}[minute%3])
 		},
+		"a collector reaps it in its sleep": func(minute int, emit func(int, int, event.Type)) {
+			emit(0, minute%3/2, []event.Type{event.Claim, event.Hibernate, event.Reap}[minute%3])
+		},
 		"it wakes in another cell, with no terms": func(minute int, emit func(int, int, event.Type)) {
 			emit(minute%4/2, minute/4%333, []event.Type{event.Claim, event.Hibernate, event.Wake, event.Reap}[minute%4])
 		},
@@ -82,14 +87,40 @@ func TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge(t *testing.T) {
 	}
 }
 
-func TestAReusedNameThatIsCollectedCostsMoreWithAge(t *testing.T) {
+func TestAReusedNameThatAlwaysRunsSomewhereCostsMoreWithAge(t *testing.T) {
 	testkit.Slow(t)
-	wrong := costOfAge(t, newAgedBook(1, func(minute int, emit func(int, int, event.Type)) {
-		emit(0, minute%3/2, []event.Type{event.Claim, event.Hibernate, event.Reap}[minute%3])
-	}), 3)
-	const slicesPerHour = 12
-	if cost, _ := errors.AsType[hoursCost](wrong); cost.finds > slicesPerHour || cost.held > 1000 {
-		t.Errorf("it has grown worse: %v", wrong)
+	for name, script := range map[string]minuteScript{
+		"its lives move, with no pause between them": func(minute int, emit func(int, int, event.Type)) {
+			emit(0, 1-minute%2, event.Reap)
+			emit(0, minute%2, []event.Type{event.Claim, event.Adopt}[minute%2])
+		},
+		"a namesake runs in another cell": func(minute int, emit func(int, int, event.Type)) {
+			emit(0, minute/2%333, []event.Type{event.Claim, event.Reap}[minute%2])
+			emit(1, 0, []event.Type{event.Claim, event.Renew}[min(minute, 1)])
+		},
+	} {
+		t.Run(name, func(t *testing.T) { testkit.KnownBug(t, 67, costOfAge(t, newAgedBook(2, script), 3)) })
 	}
-	testkit.KnownBug(t, 67, wrong)
+}
+
+func TestBug67ARoundHoldsOnlyAsManyLongPastsAsFitInMemory(t *testing.T) {
+	const names, steps = 4, 24 * 60 / 2
+	readings := func(maxBytes int64) int {
+		a := newAgedBook(1, func(minute int, emit func(int, int, event.Type)) {
+			emit(0, 0, []event.Type{event.Claim, event.Reap}[minute%2])
+		})
+		a.namesakes = names - 1
+		a.skip(1)
+		a.live(t, 10)
+		_, _, err := a.book.Save()
+		testkit.Check(t, err)
+		a.book.MaxBytes, a.pages.finds = maxBytes, 0
+		a.add(a.now.Add(-time.Hour)) // so late that it needs the past
+		a.live(t, 10)
+		return a.pages.finds
+	}
+	const forOnePast = 16 * steps * int64(unsafe.Sizeof(rules.Step{}))
+	if roomy, tight := readings(640<<20), readings(forOnePast); roomy != 1 || tight != names {
+		t.Errorf("the archive was read %d times with room for all, and %d times with room for one", roomy, tight)
+	}
 }

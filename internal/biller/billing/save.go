@@ -83,7 +83,6 @@ func (b *Book) Save() (saved State, written int64, err error) {
 	totals := b.appendTotals(nil)
 	defer b.Guard.Hold()()
 	b.Ledger = ledger
-	b.NoteSaved(b.AsOf, b.AsOf)
 	b.store.RaiseHorizon(b.AsOf, b.History)
 	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
 	b.File, written, err = b.store.Save(totals)
@@ -105,7 +104,7 @@ func (b *Book) Load(saved State) error {
 	if saved.Edition > Edition {
 		return fmt.Errorf("%w: it was billed by edition %d of the rules, and this release has edition %d", state.ErrBadState, saved.Edition, Edition)
 	}
-	b.State, b.savedAt = saved, saved.AsOf
+	b.State = saved
 	b.Edition = Edition
 	b.reached.Store(int64(b.AsOf))
 	b.totals.window = (b.AsOf - 1).Window(b.Window)

@@ -49,3 +49,23 @@ func FuzzSavedBook(f *testing.F) {
 		}
 	})
 }
+
+// A page of finds is loaded, or refused as damaged.
+func FuzzFinds(f *testing.F) {
+	load := func(page []byte) error {
+		return billing.New(billing.Options{Cells: 2, Window: time.Hour, MaxBytes: 640 << 20, Pages: new(memdb.DB)}, 1).LoadFinds(page)
+	}
+	whole := []byte{1, 1, 'h', 7, 2, 3, 10, 0, 1, 10, 0}
+	testkit.Check(f, load(whole))
+	for cut := 1; cut < len(whole); cut++ {
+		if err := load(whole[:cut]); !errors.Is(err, billing.ErrBadState) {
+			f.Errorf("the first %d bytes of a find load with %v", cut, err)
+		}
+	}
+	f.Add(whole)
+	f.Fuzz(func(t *testing.T, page []byte) {
+		if err := load(page); !errors.Is(err, billing.ErrBadState) {
+			testkit.Check(t, err)
+		}
+	})
+}

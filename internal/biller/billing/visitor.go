@@ -2,6 +2,7 @@ package billing
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
@@ -20,7 +21,8 @@ type visitor struct {
 	arrivals []fold.Arrival
 	need     need
 	inexact  []rules.Step
-	peelings int // how often a trail has given only the end of one of those
+	putOff   bool // the round had no room for its past, so it waits for the next
+	peelings int  // how often a trail has given only the end of one of those
 
 	// In a Correction.
 	amend    func(Rejudged)
@@ -93,6 +95,10 @@ func (b *Book) serveVisitors(r *round) error {
 		}
 		_ = b.work(r, len(byShard), len(visitors)*nanosPerVisitor, func(w *worker, i int) error {
 			for _, v := range byShard[i] {
+				if v.putOff {
+					v.putOff, w.waiting = false, append(w.waiting, v)
+					continue
+				}
 				w.shard = v.shard
 				if v.need = w.rebill(&v.Sandbox, v.steps, v.arrivals); v.need != nothing {
 					w.enlist(v)
@@ -109,6 +115,28 @@ func (b *Book) serveVisitors(r *round) error {
 		})
 	}
 }
+
+// longPasts limits the memory that a round gives to the pasts of much reused names. It always has room for one.
+type longPasts struct {
+	steps map[*visitor]int
+	room  int // for more steps
+}
+
+// admit counts the steps that a visitor has so far. If they do not fit, it drops them and puts the visitor off.
+func (l *longPasts) admit(v *visitor) {
+	if len(v.steps) <= mostKeptSteps {
+		return
+	}
+	l.room, l.steps[v] = l.room+l.steps[v]-len(v.steps), len(v.steps)
+	if l.room < 0 && len(l.steps) > 1 {
+		l.room += len(v.steps)
+		delete(l.steps, v)
+		v.steps = slices.Clone(slices.DeleteFunc(v.steps, isArchived))
+		v.Whole, v.putOff = false, true
+	}
+}
+
+func isArchived(s rules.Step) bool { return s.Flags&rules.Archived != 0 }
 
 // recall gives their archived steps to the visitors that need them.
 func (b *Book) recall(r *round, byShard [][]*visitor) error {
@@ -136,7 +164,7 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 			for cell := range b.UpgradedCells {
 				want(ident.ReleasedKey(cell, tenant, v.Name()), "", v)
 			}
-			v.steps = slices.DeleteFunc(v.steps, func(s rules.Step) bool { return s.Flags&rules.Archived != 0 })
+			v.steps = slices.DeleteFunc(v.steps, isArchived)
 			v.Whole = true
 		}
 		if len(locators) > before {
@@ -146,12 +174,13 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 	if len(locators) == 0 {
 		return nil
 	}
+	long := longPasts{map[*visitor]int{}, int(b.MaxBytes / 16 / int64(unsafe.Sizeof(rules.Step{})))}
 	visit := func(locator int64, body []byte) error {
 		if !wanted[locator] {
 			return nil
 		}
 		found, err := b.store.ReadRecord(body)
-		if v := byKey[found.Key]; v != nil {
+		if v := byKey[found.Key]; v != nil && !v.putOff {
 			if v.NameBytes == 0 {
 				v.SetText(found.Name, nil)
 			}
@@ -159,6 +188,7 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 				s.Flags |= rules.Archived
 				v.steps = append(v.steps, s)
 			}
+			long.admit(v)
 		}
 		return err
 	}
@@ -170,7 +200,7 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 	slices.Sort(locators)
 	err := history.Lookup(b.Pages, b.store.Runs, slices.Compact(locators), visit)
 	for k, v := range byKey {
-		if k != v.Key {
+		if k != v.Key || v.putOff {
 			continue
 		}
 		if v.amend != nil {

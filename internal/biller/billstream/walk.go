@@ -19,7 +19,10 @@ const (
 )
 
 // pageSize says when a page is full. rows also limits its windows.
-type pageSize struct{ rows, lines int }
+type pageSize struct {
+	rows, lines int
+	adjustments bool // as in Stream, for this page alone
+}
 
 // sizeOf takes a follower's limit of rows, in which 0 means the default.
 func sizeOf(limit, lines int) pageSize {
@@ -64,7 +67,7 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
 		return nil, err
 	}
-	if s.Adjustments {
+	if s.Adjustments || size.adjustments {
 		if w.adjustments, w.adjusted, err = db.Adjustments(ctx, w.parts); err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"os"
@@ -126,8 +127,12 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 	return b, nil
 }
 
-// someEncoded returns a page as it is, or, for one in four, with its batches as reader.StreamOptions.Deferred leaves them.
+// someEncoded returns a page as it is, or, for one in two, with its batches as reader.StreamOptions.Deferred leaves them.
+// Half of those are numbered.
 func someEncoded(page reader.Page) *reader.Page {
+	if page.Cursor.Index%4 == 3 {
+		return &billingtest.Numbered([]reader.Page{page}, math.MaxInt)[0]
+	}
 	if page.Cursor.Index%4 != 1 {
 		return &page
 	}
@@ -326,7 +331,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			count := testkit.Seeds(*seeds)
-			if kind == "busy" {
+			if kind == "busy" || kind == "collections" {
 				count /= 15
 			}
 			var spills, stows, runs, adjustments int
@@ -352,7 +357,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 					}
 				})
 			}
-			if kind != "busy" && !testing.Short() && min(spills, stows, runs, adjustments) == 0 {
+			if kind != "busy" && kind != "collections" && !testing.Short() && min(spills, stows, runs, adjustments) == 0 {
 				t.Errorf("the histories are too easy: %d spills, %d stows, %d runs and %d adjustments", spills, stows, runs, adjustments)
 			}
 		})

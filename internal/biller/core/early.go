@@ -40,7 +40,7 @@ func newEarlyIntake(cells int, from *Checkpoint) earlyIntake {
 	return earlyIntake{handed: from.Ahead, sealedOf: slices.Clone(from.Tallies)}
 }
 
-// Take folds each cell's next pages. A stream's first page is empty. It keeps no reference to their batches.
+// Take folds each cell's next pages. A stream's first page is empty. It keeps no reference to their batches, but for Recycler.
 func (in *Intake) Take(pages [][]*reader.Page) error {
 	if !in.config.ByTenant {
 		return in.take(pages)

@@ -33,6 +33,8 @@ type Intake struct {
 	recovered map[int][]billing.Progress // as in Checkpoint; it is replaced, and never changed
 	now       event.Time                 // about the highest time that any cell has shown
 	shown     atomic.Int64               // now, once the events up to it are folded
+	taken     []billing.Batch            // by the last Take
+	spare     chan []billing.Batch       // see Recycler
 }
 
 // feed is the position in one cell.
@@ -111,6 +113,7 @@ type sealedCell struct {
 
 func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 	in := &Intake{Folder: book.Folder(), config: config, saved: saved, book: book, next: book.AsOf, first: event.MaxTime}
+	in.spare = make(chan []billing.Batch, 2) // one is filled while the other is copied
 	in.early = newEarlyIntake(config.Cells, saved.Checkpoint)
 	for slot := range config.Cells {
 		f := &feed{slot: slot, manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}}
@@ -131,7 +134,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	for _, page := range slices.Concat(pages...) {
 		count += len(page.Batches)
 	}
-	batches := make([]billing.Batch, 0, count)
+	batches := in.roomFor(count)
 	before, folded := make([]cell.Cursor, len(in.feeds)), make([][]foldedPage, len(in.feeds))
 	for i, f := range in.feeds {
 		if n := len(pages[i]); n > 0 {
@@ -160,6 +163,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			in.note(f, page)
 		}
 	}
+	in.taken = batches
 	latest, err := in.Fold(batches, in.Low())
 	for i := range batches {
 		f := in.feeds[batches[i].Cell]
@@ -185,6 +189,30 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	in.CutIfDue(in.now, in.Behind)
 	in.cutForLate()
 	return err
+}
+
+// roomFor returns an empty slice with room for so many batches.
+func (in *Intake) roomFor(count int) (room []billing.Batch) {
+	if count > 0 && len(in.spare) > 0 {
+		room = <-in.spare
+	}
+	return slices.Grow(room, count)
+}
+
+// Recycler returns a function that lets a later Take reuse what the last one gave Config.OnFolded. Any goroutine may call that, once.
+// With 100,000 hosts, those batches would be a seventh of all garbage.
+func (in *Intake) Recycler() (recycle func()) {
+	taken := in.taken
+	in.taken = nil
+	return func() {
+		if clear(taken); len(taken) == 0 {
+			return
+		}
+		select {
+		case in.spare <- taken[:0]:
+		default:
+		}
+	}
 }
 
 // noteSpans gives each feed the seqs that have been folded since the last call.

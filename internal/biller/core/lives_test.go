@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,9 +21,44 @@ func journeys(seed uint64) billingtest.History {
 	return h
 }
 
+func collections(seed uint64) billingtest.History {
+	h := billingtest.GenerateCollections(seed)
+	h.Window = 20 * time.Second
+	return h
+}
+
 func TestP9BillsOfMuchReusedNamesAreThoseOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)
-	compareWithNaive(t, map[string]func(uint64) billingtest.History{"journeys": journeys})
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{"journeys": journeys, "collections": collections})
+}
+
+// Each story makes a name much reused, and then has an event that needs one of its ended lives.
+func TestBug67EndedLivesAreReadForTheEventsThatNeedThem(t *testing.T) {
+	testkit.Slow(t)
+	collected := func(cell string, from, to int) (story string) {
+		for at := from; at < to; at += 10 {
+			story += fmt.Sprintf("%[1]sa %[2]d claim lease=5 size=1; %[1]sa %[3]d hibernate; %[1]sk %[4]d reap; ", cell, at, at+2, at+4)
+		}
+		return story
+	}
+	stories := map[string]string{
+		"a stop within an old lease": collected("", 0, 300) + "z 300 claim lease=600 size=8; " + collected("", 310, 500) + "z 505 reap; ",
+		"a sleeper that was not collected": "x 0 claim lease=5 size=1; y 2 adopt; x 3 reap; y 4 reap; " + collected("1/", 10, 300) +
+			"a 300 claim lease=30 size=8; a 305 hibernate; x 307 reap; " + strings.ReplaceAll(collected("1/", 310, 500), "1/k", "1/a") +
+			"1/b 500 claim lease=30 size=2; 1/b 505 hibernate; c 510 wake; c 515 reap; ",
+	}
+	for lives := 2; lives < 12; lives++ {
+		end := 420 + 10*lives
+		stories[fmt.Sprint("a late stop, after lives: ", lives)] = collected("", 0, 300) + "z 300 claim lease=100 size=8; " +
+			collected("", 310, 320) + collected("", 420, end) + fmt.Sprintf("q 350 claim lease=5 at=%[1]d; q 352 reap at=%[1]d; z 390 reap at=%[1]d; ", end)
+	}
+	for name, story := range stories {
+		h := billingtest.Parse(story+"other 560 reap", 10*time.Second)
+		h.End = billingtest.Start.Add(10 * time.Minute)
+		x := newTrial(t, h, 0)
+		x.saveEachWindow()
+		x.check(name)
+	}
 }
 
 // forgetful bills a history with billers that forget, each after another time or never. Some take over as standbys.

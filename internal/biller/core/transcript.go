@@ -6,6 +6,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
 
@@ -13,6 +16,18 @@ import (
 type Transcript struct {
 	Tallies   []event.Tally        `json:"tallies"` // what the cells had given of the saved book's window
 	Stretches []transcript.Stretch `json:"stretches"`
+	Finds     []transcript.File    `json:"finds,omitzero"` // the billing.Finds of the windows that have any
+}
+
+// Pages returns all its files, as stretches.
+func (t Transcript) Pages() []transcript.Stretch {
+	return append(slices.Clip(t.Stretches), transcript.Stretch{Files: t.Finds})
+}
+
+// since returns what a book that was saved at a time needs of the Transcript.
+func (t Transcript) since(saved event.Time, tallies []event.Tally) *Transcript {
+	finds := slices.DeleteFunc(slices.Clone(t.Finds), func(f transcript.File) bool { return f.Latest < saved })
+	return &Transcript{tallies, transcript.Since(t.Stretches, saved), finds}
 }
 
 // Through returns the time that billing goes on from. All of the checkpoint but its State is as of then.
@@ -25,7 +40,17 @@ func (c *Checkpoint) Through() event.Time {
 
 // Files lists those that the checkpoint needs.
 func (c *Checkpoint) Files() []int64 {
-	return append(c.State.Files(), transcript.Numbers(c.transcript().Stretches...)...)
+	return append(c.State.Files(), transcript.Numbers(c.transcript().Pages()...)...)
+}
+
+// TranscriptPages counts those that a load must bill.
+func (c *Checkpoint) TranscriptPages() (pages int64) {
+	for _, s := range c.transcript().Stretches {
+		for _, f := range s.Files {
+			pages += f.Pages
+		}
+	}
+	return pages
 }
 
 func (c *Checkpoint) transcript() Transcript {
@@ -37,16 +62,23 @@ func (c *Checkpoint) transcript() Transcript {
 
 // Ending takes a checkpoint to the end of a window, if that has reached a time in the same lives of the cells.
 type Ending struct {
-	from      event.Time
-	position  Checkpoint // with no State
-	stretches []transcript.Stretch
+	from       event.Time
+	position   Checkpoint // with no State
+	Transcript            // with no Tallies
 }
 
-// Ending returns that of the window which has just been admitted, given a Cut made since.
-func (c *Closer) Ending(cut transcript.Cut) *Ending {
+// Ending returns that of the window which has just been admitted, given a Cut made since. It also returns the pages that are yet to be stored.
+func (c *Closer) Ending(cut transcript.Cut, w *Window) (*Ending, []history.Page) {
 	last := slices.IndexFunc(cut.Stretches, func(s transcript.Stretch) bool { return s.Through >= c.book.AsOf })
 	cut.Stretches[last].Through = c.book.AsOf
-	return &Ending{cut.From, *c.position(), cut.Stretches[:last+1]}
+	e := &Ending{cut.From, *c.position(), Transcript{Stretches: cut.Stretches[:last+1]}}
+	if count := int64(len(w.Finds.Pages)); count > 0 {
+		e.Finds = []transcript.File{{Number: c.book.Store().NewFile(), Pages: count, Latest: w.End - 1}}
+	}
+	for i, content := range w.Finds.Pages {
+		cut.Pages = append(cut.Pages, history.NewPage(e.Finds[0].Number, int64(i), int64(i), content))
+	}
+	return e, cut.Pages
 }
 
 // Files lists those that the Ending needs. It may be nil.
@@ -54,7 +86,7 @@ func (e *Ending) Files() []int64 {
 	if e == nil {
 		return nil
 	}
-	return transcript.Numbers(e.stretches...)
+	return transcript.Numbers(e.Pages()...)
 }
 
 // InLivesOf reports whether no cell has been recovered since a checkpoint.
@@ -68,12 +100,13 @@ func (c *Checkpoint) Meets(e *Ending) bool {
 // Extended returns the checkpoint at the end of a later window.
 func (c *Checkpoint) Extended(e *Ending) *Checkpoint {
 	next, was := e.position, c.transcript()
-	for _, s := range e.stretches {
-		if s.Through > c.Through() {
+	for _, s := range e.Stretches {
+		if s.Through > c.Through() || c.Transcript == nil { // a later stretch may link to it
 			was.Stretches = transcript.Append(was.Stretches, s)
 		}
 	}
-	next.State, next.Transcript = c.State, &Transcript{was.Tallies, transcript.Since(was.Stretches, c.AsOf)}
+	was.Finds = slices.Concat(was.Finds, e.Finds)
+	next.State, next.Transcript = c.State, was.since(c.AsOf, was.Tallies)
 	return &next
 }
 
@@ -83,7 +116,7 @@ func (c *Checkpoint) Replaced(saved *Checkpoint) *Checkpoint {
 		return saved
 	}
 	next := *c
-	next.State, next.Transcript = saved.State, &Transcript{saved.Tallies, transcript.Since(c.Transcript.Stretches, saved.AsOf)}
+	next.State, next.Transcript = saved.State, c.Transcript.since(saved.AsOf, saved.Tallies)
 	return &next
 }
 
@@ -91,8 +124,15 @@ func (c *Checkpoint) Replaced(saved *Checkpoint) *Checkpoint {
 func (c *Closer) replay(from *Checkpoint) (*Checkpoint, error) {
 	t := from.transcript()
 	copy(c.tallies, t.Tallies) // a cell may have been added since
+	defer c.book.DropFinds()
+	for _, f := range t.Finds {
+		if err := f.Read(c.Pages, c.pool(), c.book.LoadFinds); err != nil {
+			return nil, err
+		}
+	}
+	pasts := pasts{}
 	for _, stretch := range t.Stretches {
-		if err := c.replayStretch(stretch); err != nil {
+		if err := c.replayStretch(stretch, pasts); err != nil {
 			return nil, err
 		}
 	}
@@ -101,21 +141,66 @@ func (c *Closer) replay(from *Checkpoint) (*Checkpoint, error) {
 	return &replayed, nil
 }
 
-func (c *Closer) replayStretch(stretch transcript.Stretch) error {
+func (c *Closer) pool() spread.Pool { return spread.Pool{Run: c.Spread, Workers: c.Workers} }
+
+// pasts has each producer's, for all the stretches of a transcript.
+type pasts map[pastKey]*fold.Past
+
+type pastKey struct {
+	cell int
+	event.Producer
+}
+
+// attach gives each abridged batch its own.
+func (p pasts) attach(batches []billing.Batch) {
+	for i := range batches {
+		if b := &batches[i]; b.Abridged != nil {
+			key := pastKey{b.Cell, b.Producer}
+			if b.Past = p[key]; b.Past == nil {
+				b.Past = new(fold.Past)
+				p[key] = b.Past
+			}
+		}
+	}
+}
+
+func (c *Closer) replayStretch(stretch transcript.Stretch, pasts pasts) error {
 	folder := c.book.Folder()
 	defer folder.Discard()
-	folder.Cut(stretch.Through)
+	if stretch.Through > c.book.AsOf {
+		folder.Cut(stretch.Through)
+	}
 	for slot, closed := range c.recovered {
 		folder.Recovered(slot, closed)
 	}
-	err := stretch.Read(c.Pages, c.Cells, func(batches []billing.Batch) error {
-		if _, err := folder.Fold(batches, c.book.AsOf); err != nil || folder.Fullness() < 1 {
+	var forgotten event.Time
+	err := stretch.Read(c.Pages, c.pool(), c.Cells, func(page transcript.Page) error {
+		reached := min(page.Reached, stretch.Through)
+		if leg, _ := c.book.LegAt(reached); leg > forgotten {
+			forgotten = leg
+			for _, past := range pasts {
+				past.Forget(leg)
+			}
+		}
+		if err := c.replayThrough(reached.Window(c.Window), folder); err != nil {
+			return err
+		}
+		pasts.attach(page.Batches)
+		if _, err := folder.Fold(page.Batches, c.book.AsOf); err != nil || folder.Fullness() < 1 {
 			return err
 		}
 		return folder.Spill()
 	})
-	for err == nil && c.book.AsOf < stretch.Through {
-		slice := folder.Seal(c.book.AsOf, stretch.Through)
+	if err != nil {
+		return err
+	}
+	return c.replayThrough(stretch.Through, folder)
+}
+
+// replayThrough bills what has been folded of a transcript, which has all events before a time.
+func (c *Closer) replayThrough(through event.Time, folder *fold.Folder) (err error) {
+	for err == nil && c.book.AsOf < through {
+		slice := folder.Seal(c.book.AsOf, through)
 		for i, tally := range slice.Tallies {
 			c.tallies[i].Add(tally)
 		}

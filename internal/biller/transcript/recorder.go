@@ -7,26 +7,28 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
-	"github.com/larchpoint/plimsoll/internal/format/block"
-	"github.com/larchpoint/plimsoll/reader"
 )
 
 const (
 	// PageBytes is the content at which a page ends.
 	PageBytes = 1 << 20
-	// mostDecodedBytes of one fold's batches are encoded again. More than that are a backlog, for which saving the book costs less.
-	mostDecodedBytes = 1 << 20
+	// filePages is how many pages a file has before it ends with its leg, so that it can go once a saved book has passed that.
+	filePages = 16
 )
 
-// Recorder copies batches as they are folded, for as long as that is cheap. It is safe for concurrent use.
+// Recorder gathers the batches that are abridged as they are folded. It is safe for concurrent use.
 type Recorder struct {
 	id        int64
+	grid      fold.Grid
+	start     event.Time // where the folding began
 	pourBytes int
 	filled    chan struct{} // tells that it holds so many bytes
 
 	mu        sync.Mutex
 	maxBytes  int
+	leads     bool
 	from      event.Time // it has every event that it was given with this time or a later one
 	latest    event.Time // of all that it was given
 	reached   event.Time // it has been given every event before this time
@@ -34,11 +36,9 @@ type Recorder struct {
 	inherited *Progress  // which ends where it begins
 	files     []File     // that have its earlier batches
 	cut       []int64    // the files of the last Cut, until SkipTo
-	ended     bool       // whether the last of those takes no more pages
 	next      int64      // the number for its next file, or 0
 	held      []heldPage // its later batches
 	bytes     int        // of those
-	encoder   Encoder
 }
 
 type heldPage struct {
@@ -46,7 +46,7 @@ type heldPage struct {
 	latest  event.Time
 }
 
-// room is for the content of a page, with the usual last batch. A busy biller fills a hundred a second.
+// room is for the content of a page, with the usual last batch. A busy biller fills dozens a second.
 type room [PageBytes + PageBytes/8]byte
 
 var rooms = sync.Pool{New: func() any { return new(room) }}
@@ -59,8 +59,36 @@ func release(content []byte) {
 
 // NewRecorder returns one that will be given every event from a time on, and holds at most maxBytes.
 // From pourBytes on, those are worth a Pour. No other Recorder of the database may have its id.
-func NewRecorder(id int64, from event.Time, maxBytes, pourBytes int) *Recorder {
-	return &Recorder{id: id, from: from, maxBytes: maxBytes, pourBytes: pourBytes, filled: make(chan struct{}, 1)}
+func NewRecorder(id int64, grid fold.Grid, from event.Time, maxBytes, pourBytes int) *Recorder {
+	return &Recorder{id: id, grid: grid, start: from, from: from, maxBytes: maxBytes, pourBytes: pourBytes, filled: make(chan struct{}, 1)}
+}
+
+// From is for fold.Folder.AbridgeFrom.
+func (r *Recorder) From() event.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.from
+}
+
+// Since returns the time from which it has every event, with those that it has inherited.
+func (r *Recorder) Since() event.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.inherited != nil {
+		return r.inherited.From
+	}
+	return r.from
+}
+
+// isFloor reports whether the events from a time on have no link to an earlier one.
+func (r *Recorder) isFloor(t event.Time) bool {
+	start, _ := r.grid.LegAt(t)
+	return t == start || t <= r.start
+}
+
+func (r *Recorder) endOfLeg(t event.Time) event.Time {
+	_, end := r.grid.LegAt(t)
+	return end
 }
 
 // AwaitPage returns once an Add has left enough to Pour. It reports false if ctx ends first.
@@ -73,49 +101,37 @@ func (r *Recorder) AwaitPage(ctx context.Context) bool {
 	}
 }
 
-// Add takes the batches of a fold. If they do not fit, it lets go of the oldest. If it cannot copy them, it begins again after them.
+// Add takes the batches of a fold. If they do not fit, a standby's lets go of the oldest. A leader's begins again with the next leg.
 func (r *Recorder) Add(batches []billing.Batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range batches {
 		r.latest = max(r.latest, batches[i].Highest)
-	}
-	if r.latest >= r.from && !r.hold(batches) {
-		r.skipTo(r.latest + 1)
+		if batches[i].Abridged != nil && r.latest >= r.from {
+			r.hold(&batches[i])
+		}
 	}
 	if r.bytes >= r.pourBytes && len(r.filled) == 0 {
 		r.filled <- struct{}{}
 	}
 }
 
-func (r *Recorder) hold(batches []billing.Batch) (all bool) {
-	encoded, ok := r.encoder.Encode(batches)
-	if !ok {
-		return false
+func (r *Recorder) hold(b *billing.Batch) {
+	had := 0
+	if n := len(r.held); n > 0 && len(r.held[n-1].content) < PageBytes {
+		had = len(r.held[n-1].content)
+	} else {
+		r.held = append(r.held, heldPage{content: appendReached(rooms.Get().(*room)[:0], r.reached)})
 	}
-	for _, b := range encoded {
-		if n := len(r.held); n == 0 || len(r.held[n-1].content) >= PageBytes {
-			r.held = append(r.held, heldPage{content: rooms.Get().(*room)[:0]})
-		}
-		page := &r.held[len(r.held)-1]
-		had := len(page.content)
-		page.content, page.latest = AppendBatch(page.content, &b), max(page.latest, b.Highest)
-		for r.bytes += len(page.content) - had; r.bytes > r.maxBytes; {
-			last := r.held[0].latest
-			for _, f := range r.files {
-				last = max(last, f.Latest)
-			}
-			r.skipTo(last + 1)
+	page := &r.held[len(r.held)-1]
+	page.content, page.latest = appendAbridged(page.content, b), max(page.latest, b.Highest)
+	for r.bytes += len(page.content) - had; r.bytes > r.maxBytes; {
+		if r.leads {
+			r.skipTo(r.endOfLeg(r.latest))
+		} else {
+			r.skipTo(r.held[0].latest + 1)
 		}
 	}
-	return true
-}
-
-// Limit replaces maxBytes.
-func (r *Recorder) Limit(maxBytes int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.maxBytes = maxBytes
 }
 
 // Reach notes that it has been given every event before a time, from cells in some lives.
@@ -128,48 +144,21 @@ func (r *Recorder) Reach(t event.Time, lives []uint64) {
 
 // checkInherited lets go of what it has inherited, if that leaves a gap or a cell has been recovered since.
 func (r *Recorder) checkInherited() {
-	if p := r.inherited; p != nil && (r.from > p.Through || !mayBeSame(p.Lives, r.lives)) {
+	if p := r.inherited; p != nil && (r.from > p.Through || !r.isFloor(p.From) || !mayBeSame(p.Lives, r.lives)) {
 		r.inherited = nil
 	}
 }
 
-// Inherit has the Recorder go on from another's Progress, unless that is nil or leaves a gap. It must have made no page.
-func (r *Recorder) Inherit(p *Progress) {
+// Lead makes it a leader's. It goes on from another's Progress, unless that is nil or leaves a gap. It must have made no page.
+func (r *Recorder) Lead(p *Progress) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.inherited = p
+	r.inherited, r.leads = p, true
 	if r.checkInherited(); r.inherited != nil {
 		r.skipTo(p.Through)
+	} else if !r.isFloor(r.from) {
+		r.skipTo(r.endOfLeg(r.from))
 	}
-}
-
-// Encoder gives blocks to the batches that were decoded.
-type Encoder struct{ decoder reader.Decoder }
-
-// Encode returns the batches of a fold as AppendBatch needs them. It reports false if that would cost too much.
-func (e *Encoder) Encode(batches []billing.Batch) (_ []billing.Batch, ok bool) {
-	var decodedBytes int64
-	for _, b := range batches {
-		if b.Columns != nil {
-			page := reader.Page{Batches: []reader.Batch{{Columns: b.Columns}}}
-			if decodedBytes += page.Bytes(); decodedBytes > mostDecodedBytes {
-				return nil, false
-			}
-		}
-	}
-	if decodedBytes == 0 {
-		return batches, true
-	}
-	batches = slices.Clone(batches)
-	for i := range batches {
-		if b := &batches[i]; b.Columns != nil {
-			b.Encoded, b.Columns = reader.Encoded{Block: block.Append(nil, b.Columns), Events: b.Len()}, nil
-			if _, err := e.decoder.Decode(b.Encoded); err != nil {
-				return nil, false
-			}
-		}
-	}
-	return batches, true
 }
 
 // SkipTo lets go of the events before a time, also those that have yet to come.
@@ -191,13 +180,6 @@ func (r *Recorder) skipTo(t event.Time) {
 	}
 }
 
-// EndFile has the next page begin a new file, so that the earlier ones can be deleted once a saved book has passed them.
-func (r *Recorder) EndFile() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.ended = true
-}
-
 // Cut is what a Recorder has so far.
 type Cut struct {
 	From      event.Time     // it has every event from this time on
@@ -214,25 +196,31 @@ func (r *Recorder) Supply(newFile func() int64) {
 	}
 }
 
-// Pour turns what it holds into pages, which the caller must store. It does nothing if it needs a file and has been supplied none.
-func (r *Recorder) Pour() (pages []history.Page, progress *Progress) {
+// Pour turns what it holds into pages, which the caller must store, and from then on holds at most maxBytes. It does nothing if it
+// needs a file and has been supplied none. There is no Progress if its events have links to some that it lacks.
+func (r *Recorder) Pour(maxBytes int) (pages []history.Page, progress *Progress) {
 	r.mu.Lock()
-	if r.next != 0 || !r.needsFile() {
-		pages = r.take(nil)
-		progress = &Progress{r.from, r.lives, Stretch{r.id, r.reached, slices.Clone(r.files)}}
+	if r.next != 0 || len(r.files) > 0 {
+		if pages, r.maxBytes = r.take(), maxBytes; r.isFloor(r.from) {
+			progress = &Progress{r.from, r.lives, Stretch{r.id, r.reached, slices.Clone(r.files)}}
+		}
 	}
 	r.mu.Unlock()
 	return pack(pages), progress
 }
 
-// Flush is Pour for the end of a window. It does nothing unless it has every event from a time on.
-func (r *Recorder) Flush(from event.Time, newFile func() int64) (cut Cut, whole bool) {
+// Flush is Pour for the end of a window. It does nothing unless it has every event from a time on, and all that those link to.
+// Nor does it if it holds more than so many bytes.
+func (r *Recorder) Flush(from event.Time, most int, newFile func() int64) (cut Cut, whole bool) {
 	r.mu.Lock()
 	if cut.From = r.from; r.inherited != nil {
 		cut.From, cut.Stretches = r.inherited.From, []Stretch{r.inherited.Stretch}
 	}
-	if whole = cut.From <= from; whole {
-		cut.Pages = r.take(newFile)
+	if whole = cut.From <= from && r.isFloor(cut.From) && r.bytes <= most; whole {
+		if r.next == 0 {
+			r.next = newFile()
+		}
+		cut.Pages = r.take()
 		cut.Stretches = append(cut.Stretches, Stretch{r.id, event.MaxTime, slices.Clone(r.files)})
 		r.cut = Numbers(cut.Stretches...)
 	}
@@ -241,20 +229,16 @@ func (r *Recorder) Flush(from event.Time, newFile func() int64) (cut Cut, whole 
 	return cut, whole
 }
 
-func (r *Recorder) needsFile() bool { return len(r.files) == 0 || r.ended }
-
-// take numbers the held pages, and returns them with their content for data.
-func (r *Recorder) take(newFile func() int64) (pages []history.Page) {
+// take numbers the held pages, and returns them with their content for data. The Recorder must have a file, or a number for one.
+func (r *Recorder) take() (pages []history.Page) {
 	for _, page := range r.held {
-		if r.needsFile() {
-			if r.next == 0 {
-				r.next = newFile()
-			}
-			r.files, r.ended, r.next = append(r.files, File{Number: r.next}), false, 0
+		needed := r.endOfLeg(page.latest) - 1
+		if n := len(r.files); n == 0 || r.next != 0 && r.files[n-1].Pages >= filePages && r.files[n-1].Latest < needed {
+			r.files, r.next = append(r.files, File{Number: r.next}), 0
 		}
 		f := &r.files[len(r.files)-1]
 		pages = append(pages, history.Page{File: f.Number, Last: f.Pages, Data: page.content})
-		f.Pages, f.Latest = f.Pages+1, max(f.Latest, page.latest)
+		f.Pages, f.Latest = f.Pages+1, max(f.Latest, needed)
 	}
 	r.held, r.bytes = nil, 0
 	return pages
@@ -264,6 +248,7 @@ func (r *Recorder) take(newFile func() int64) (pages []history.Page) {
 func pack(pages []history.Page) []history.Page {
 	for i, page := range pages {
 		pages[i] = history.NewPage(page.File, page.Last, page.Last, page.Data)
+		pages[i].Passing = true
 		release(page.Data)
 	}
 	return pages

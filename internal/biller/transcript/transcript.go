@@ -1,4 +1,4 @@
-// Package transcript keeps copies of the cells' batches in the billing database.
+// Package transcript keeps the cells' batches in the billing database, as package fold abridges them.
 //
 // Saving a large book takes seconds, which a close cannot spare. Yet later windows depend on the events of a closed
 // one, and a cell that is destroyed cannot give those again. So a window is committed with a transcript of the
@@ -14,16 +14,20 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// A file's pages are numbered from 0, and each holds whole batches. Numbers are varints, and a text is a length and bytes.
+// A file's pages are numbered from 0. Numbers are varints, and a text is a length and bytes. Release 0.5 wrote no
+// reached, and whole blocks, as a tail has.
 //
-//	batch  2 × slot + at level 2 or above + 2^16 × at level 3 + 2^17 × has a cutoff | any cutoff |
-//	       host text | epoch | first seq | events | block text
+//	page     [reached] | any number of: batch
+//	reached  2^19 | a time, before which the earlier pages have every event
+//	batch    2 × slot + at level 2 or above + 2^16 × at level 3 + 2^17 × has a cutoff + 2^18 × is abridged | [cutoff] |
+//	         host text | epoch | first seq | events | text of the block, or of the abridged batch
 
-const atLevel3, hasCutoff = 1 << 16, 1 << 17
+const atLevel3, hasCutoff, isAbridged, isReached = 1 << 16, 1 << 17, 1 << 18, 1 << 19
 
 // Stretch is what one biller read. It has every event before Through, from where the Stretch before it or the
 // saved book ends. It may have others too. Through is a window's end, unless another biller has taken over there.
@@ -59,7 +63,7 @@ func mayBeSame(a, b []uint64) bool {
 type File struct {
 	Number int64      `json:"file"`
 	Pages  int64      `json:"pages"`
-	Latest event.Time `json:"latest"` // of their events' times
+	Latest event.Time `json:"latest"` // of the times of their events, and of any that may link to those
 }
 
 // Numbers lists the files of some stretches.
@@ -93,8 +97,7 @@ func Append(stretches []Stretch, next Stretch) []Stretch {
 // Since returns what a book that was saved at a time needs of some stretches.
 func Since(stretches []Stretch, saved event.Time) (needed []Stretch) {
 	for _, s := range stretches {
-		if s.Through > saved {
-			s.Files = filesSince(s.Files, saved)
+		if s.Files = filesSince(s.Files, saved); s.Through > saved || len(s.Files) > 0 {
 			needed = append(needed, s)
 		}
 	}
@@ -109,30 +112,57 @@ func filesSince(files []File, t event.Time) []File {
 	return files
 }
 
-// Read visits the batches of a Stretch from so many cells, a page at a time.
-func (s Stretch) Read(pages history.Store, cells int, visit func([]billing.Batch) error) error {
-	const pagesAhead = 8
+// Page is one that has been decoded.
+type Page struct {
+	Reached event.Time // the earlier pages have every event before this
+	Batches []billing.Batch
+}
+
+// Read visits the pages of a Stretch from so many cells.
+func (s Stretch) Read(store history.Store, pool spread.Pool, cells int, visit func(Page) error) error {
 	for _, f := range s.Files {
-		scanner := history.Scanner{Store: pages, File: f.Number, Ahead: pagesAhead}
-		for range f.Pages {
-			content, _, err := scanner.Next()
+		err := f.Read(store, pool, func(content []byte) error {
+			page, err := ReadPage(content, cells)
 			if err != nil {
 				return err
 			}
-			batches, err := ReadBatches(content, cells)
-			if err == nil {
-				err = visit(batches)
-			}
-			if err != nil {
-				return err
-			}
+			return visit(page)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// AppendBatch adds a batch that is encoded.
-func AppendBatch(dst []byte, b *billing.Batch) []byte {
+// Read visits the content of the File's pages, in order. It fetches the next ones meanwhile.
+func (f File) Read(store history.Store, pool spread.Pool, visit func(content []byte) error) error {
+	const together = 16
+	scanner := history.Scanner{Store: store, File: f.Number, Ahead: together}
+	var fetched [][]byte
+	for left := f.Pages; left > 0 || len(fetched) > 0; left -= int64(len(fetched)) {
+		next := make([][]byte, min(left, together))
+		err := pool.All(2, func(_, task int) (err error) {
+			for i := 0; task == 0 && i < len(fetched) && err == nil; i++ {
+				err = visit(fetched[i])
+			}
+			for i := 0; task == 1 && i < len(next) && err == nil; i++ {
+				next[i], _, err = scanner.Next()
+			}
+			return err
+		})
+		if fetched = next; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendReached(dst []byte, t event.Time) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, isReached), uint64(t))
+}
+
+func slotOf(b *billing.Batch) uint64 {
 	slot := 2 * uint64(b.Cell)
 	if b.Level >= 2 {
 		slot++
@@ -140,15 +170,30 @@ func AppendBatch(dst []byte, b *billing.Batch) []byte {
 	if b.Level >= 3 {
 		slot |= atLevel3
 	}
+	return slot
+}
+
+func appendPlace(dst []byte, b *billing.Batch, events int) []byte {
+	dst = varint.AppendSized(dst, b.Host)
+	for _, n := range []uint64{uint64(b.Epoch), uint64(b.FirstSeq), uint64(events)} {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+func appendAbridged(dst []byte, b *billing.Batch) []byte {
+	return varint.AppendSized(appendPlace(binary.AppendUvarint(dst, slotOf(b)|isAbridged), b, b.Events()), b.Abridged)
+}
+
+// AppendBatch adds a whole batch, which is encoded.
+func AppendBatch(dst []byte, b *billing.Batch) []byte {
+	slot := slotOf(b)
 	if b.Cutoff == event.Unset {
 		dst = binary.AppendUvarint(dst, slot)
 	} else {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, slot|hasCutoff), uint64(b.Cutoff))
 	}
-	dst = varint.AppendSized(dst, b.Host)
-	for _, n := range []uint64{uint64(b.Epoch), uint64(b.FirstSeq), uint64(b.Encoded.Events)} {
-		dst = binary.AppendUvarint(dst, n)
-	}
+	dst = appendPlace(dst, b, b.Encoded.Events)
 	if b.IDBytes == 0 {
 		return varint.AppendSized(dst, b.Encoded.Block)
 	}
@@ -157,20 +202,29 @@ func AppendBatch(dst []byte, b *billing.Batch) []byte {
 	return append(append(dst, head...), block.NoIDs...)
 }
 
-// ReadBatches decodes a page with batches from so many cells.
-func ReadBatches(content []byte, cells int) (batches []billing.Batch, err error) {
-	for r := varint.NewReader(content); r.Len() > 0; {
-		slot := r.UpTo(2*hasCutoff - 1)
+// ReadPage decodes one with batches from so many cells.
+func ReadPage(content []byte, cells int) (page Page, err error) {
+	r := varint.NewReader(content)
+	if first := r; first.Uint() == isReached {
+		page.Reached, r = event.Time(first.UpTo(int(event.MaxTime))), first
+	}
+	for r.Len() > 0 {
+		slot := r.UpTo(isReached - 1)
 		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot%hasCutoff/atLevel3}
-		if slot >= hasCutoff {
+		if slot&hasCutoff != 0 {
 			b.Cutoff = event.Time(r.UpTo(int(event.MaxTime)))
 		}
 		b.Host, b.Epoch, b.FirstSeq = string(r.Sized()), event.Epoch(r.Uint()), event.Seq(r.Uint())
-		b.Encoded.Events, b.Encoded.Block = r.UpTo(math.MaxInt32), r.Sized()
-		if r.Bad() || b.Cell >= cells || b.Encoded.Events == 0 {
-			return nil, fmt.Errorf("%w: a transcript is malformed", billing.ErrBadState)
+		if b.Encoded.Events = r.UpTo(math.MaxInt32); slot&isAbridged != 0 {
+			b.Abridged = r.Sized()
+		} else {
+			b.Encoded.Block = r.Sized()
 		}
-		batches = append(batches, b)
+		r.Check(b.Cell < cells && b.Encoded.Events > 0)
+		page.Batches = append(page.Batches, b)
 	}
-	return batches, nil
+	if r.Bad() {
+		return Page{}, fmt.Errorf("%w: a transcript is malformed", billing.ErrBadState)
+	}
+	return page, nil
 }

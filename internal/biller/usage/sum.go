@@ -2,87 +2,113 @@ package usage
 
 import (
 	"maps"
-	"math/big"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
-	"github.com/larchpoint/plimsoll/internal/format/exactjson"
+	"github.com/larchpoint/plimsoll/internal/biller/sums"
 )
 
-// sum adds up some of a tenant's rows.
-type sum struct {
-	events       uint64
-	amounts      bills.Amounts
-	lines        map[string]*bills.Line // by the JSON of their dimensions
-	linesOmitted bool
-	windows      []bills.WindowUsage
+// The most closed windows and days that a reply lists.
+const mostWindows, mostDays = 10_000, 400
+
+// breakdown has the sums of one reply.
+type breakdown struct {
+	*query
+	window       time.Duration
+	closed, open sums.Total
+	parts        map[event.Time]*part // the windows or the days, by their starts
+	last         *part
+	err          error // why the parts cannot be given
 }
 
-func newSum() *sum {
-	return &sum{amounts: noAmounts(), lines: map[string]*bills.Line{}, windows: []bills.WindowUsage{}}
+type part struct {
+	start, end event.Time
+	sums.Total
 }
 
-func noAmounts() bills.Amounts {
-	return bills.Amounts{RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}
+func newBreakdown(q *query, window time.Duration) *breakdown {
+	total := sums.Total{MostLines: bills.MaxUsageLines, Group: sums.GroupBy(q.groupBy)}
+	return &breakdown{query: q, window: window, closed: total, open: total, parts: map[event.Time]*part{}}
 }
 
-// addRow adds all of a row but its lines.
-func (s *sum) addRow(row *billing.Row, closed bool) {
-	amounts := bills.Amounts{RunningUS: row.RunningUS, VCPUMilliUS: row.VCPUMilliUS, MemoryMiBUS: row.MemoryMiBUS, Values: row.Values, SizesUS: row.SizesUS}
-	s.events += row.Events
-	addAmounts(&s.amounts, amounts)
-	s.windows = append(s.windows, bills.WindowUsage{Start: row.Start, End: row.End, Closed: closed, Events: row.Events, Amounts: amounts})
-}
+func (b *breakdown) hasParts() bool { return b.by == bills.ByWindow || b.by == bills.ByDay }
 
-// addLines adds some lines of a row. tooMany says that the row has more than a reply may have.
-func (s *sum) addLines(lines []billing.RowLine, tooMany bool) {
-	for _, l := range lines {
-		key := string(exactjson.AppendObject(nil, l.Dimensions, exactjson.AppendString))
-		if s.lines[key] == nil {
-			s.lines[key] = &bills.Line{Dimensions: l.Dimensions, Amounts: noAmounts()}
-		}
-		addAmounts(&s.lines[key].Amounts, bills.Amounts{RunningUS: l.RunningUS, VCPUMilliUS: l.VCPUMilliUS, MemoryMiBUS: l.MemoryMiBUS, Values: l.Values, SizesUS: l.SizesUS})
+// into returns the Total for the row of a window, which passes all on to b.closed or b.open. After an error it returns nil.
+func (b *breakdown) into(within *sums.Total, start event.Time) *sums.Total {
+	if !b.hasParts() {
+		return within
 	}
-	if s.linesOmitted = s.linesOmitted || tooMany || len(s.lines) > bills.MaxUsageLines; s.linesOmitted {
-		clear(s.lines)
+	if b.err == nil && (b.last == nil || start < b.last.start || start >= b.last.end) {
+		b.last, b.err = b.partAt(start, within == &b.closed)
+	}
+	if b.err != nil {
+		return nil
+	}
+	b.last.Within = within
+	return &b.last.Total
+}
+
+func (b *breakdown) partAt(start event.Time, isClosed bool) (p *part, err error) {
+	p, most := &part{start: start, end: start.Add(b.window)}, mostWindows
+	if b.by == bills.ByDay {
+		p.Total, most = sums.Total{MostLines: bills.MaxDayLines, Group: b.closed.Group}, mostDays
+		if p.start, p.end, err = b.dayAt(start); err != nil {
+			return nil, err
+		}
+	}
+	if b.parts[p.start] == nil {
+		if b.parts[p.start] = p; isClosed && len(b.parts) > most {
+			return nil, cell.Errorf(cell.TooLarge, "the tenant has more than %d closed %ss in the range; ask for those up to %v, and then for the rest", most, b.by, p.start)
+		}
+	}
+	return b.parts[p.start], nil
+}
+
+// dayAt returns the ends of the day that has a time. It refuses a day that would divide a window.
+func (b *breakdown) dayAt(t event.Time) (start, end event.Time, err error) {
+	year, month, day := t.Std().In(b.zone).Date()
+	start, end = sums.StartOfDay(year, month, day, b.zone), sums.StartOfDay(year, month, day+1, b.zone)
+	for _, midnight := range []event.Time{start, end} {
+		if midnight.Window(b.window) != midnight {
+			return 0, 0, cell.Errorf(cell.Invalid, "a day in %v begins at %v, inside a window of %v, which cannot be divided; give a tz whose midnights are ends of windows", b.zone, midnight, b.window)
+		}
+	}
+	return start, end, nil
+}
+
+// fill gives a reply its sums.
+func (b *breakdown) fill(reply *bills.Usage) {
+	reply.Closed, reply.Open = totalOf(&b.closed), totalOf(&b.open)
+	switch b.by {
+	case bills.ByWindow:
+		reply.Windows = []bills.WindowUsage{}
+	case bills.ByDay:
+		reply.Days = []bills.DayUsage{}
+	}
+	for _, start := range slices.Sorted(maps.Keys(b.parts)) {
+		p := b.parts[start]
+		closed := min(p.end, b.to) <= reply.ClosedThrough
+		if b.by == bills.ByWindow {
+			reply.Windows = append(reply.Windows, bills.WindowUsage{Start: start, End: p.end, Closed: closed, Events: p.Events, Amounts: amountsOf(p.Whole())})
+		} else {
+			day := start.Std().In(b.zone).Format(time.DateOnly)
+			reply.Days = append(reply.Days, bills.DayUsage{Day: day, Start: max(start, b.from), End: min(p.end, b.to), Closed: closed, Total: totalOf(&p.Total)})
+		}
 	}
 }
 
-// total returns the sum. As in a bill, it leaves out the lines that are all zeros, and the line with no dimensions is last.
-func (s *sum) total() bills.Total {
-	total := bills.Total{Events: s.events, Amounts: s.amounts, LinesOmitted: s.linesOmitted}
-	maps.DeleteFunc(total.SizesUS, isZero)
-	for _, key := range slices.Sorted(maps.Keys(s.lines)) {
-		line := s.lines[key]
-		maps.DeleteFunc(line.SizesUS, isZero)
-		maps.DeleteFunc(line.Values, isZero)
-		if line.RunningUS.Sign() != 0 || line.VCPUMilliUS.Sign() != 0 || line.MemoryMiBUS.Sign() != 0 || len(line.SizesUS)+len(line.Values) > 0 {
-			total.Lines = append(total.Lines, *line)
-		}
+func totalOf(t *sums.Total) bills.Total {
+	total := bills.Total{Events: t.Events, Amounts: amountsOf(t.Whole()), LinesOmitted: t.LinesOmitted}
+	for _, line := range t.Lines() {
+		total.Lines = append(total.Lines, bills.Line{Dimensions: line.Dimensions, Amounts: amountsOf(line)})
 	}
 	return total
 }
 
-func isZero(_ string, n *big.Int) bool { return n.Sign() == 0 }
-
-func addAmounts(to *bills.Amounts, more bills.Amounts) {
-	to.RunningUS.Add(to.RunningUS, more.RunningUS)
-	to.VCPUMilliUS.Add(to.VCPUMilliUS, more.VCPUMilliUS)
-	to.MemoryMiBUS.Add(to.MemoryMiBUS, more.MemoryMiBUS)
-	to.Values = addNamed(to.Values, more.Values)
-	to.SizesUS = addNamed(to.SizesUS, more.SizesUS)
-}
-
-func addNamed(to, more map[string]*big.Int) map[string]*big.Int {
-	if to == nil && len(more) > 0 {
-		to = map[string]*big.Int{}
-	}
-	for name, amount := range more {
-		if to[name] == nil {
-			to[name] = new(big.Int)
-		}
-		to[name].Add(to[name], amount)
-	}
-	return to
+func amountsOf(l billing.RowLine) bills.Amounts {
+	return bills.Amounts{RunningUS: l.RunningUS, VCPUMilliUS: l.VCPUMilliUS, MemoryMiBUS: l.MemoryMiBUS, Values: l.Values, SizesUS: l.SizesUS}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,6 +19,8 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -41,6 +42,8 @@ var (
 func (*slowBiller) Shown() event.Time           { return event.TimeOf(time.Now()) }
 func (*slowBiller) WindowLength() time.Duration { return time.Hour }
 func (*slowBiller) BookBytes() int64            { return 1 << 30 }
+
+func (*slowBiller) Tenants() []string { return tenantNames }
 
 func (*slowBiller) LostCells() []core.Loss { return nil }
 
@@ -169,18 +172,15 @@ func TestHeldByLeavesOutTheHostsThatHoldOnlyOtherTenants(t *testing.T) {
 }
 
 func TestTooManyLinesAreLeftOutAndTheTotalStays(t *testing.T) {
-	s, one := newSum(), big.NewInt(1)
+	s := &newBreakdown(new(query), time.Hour).closed
 	for i := range bills.MaxUsageLines + 2 {
-		if i == bills.MaxUsageLines && len(s.total().Lines) != i {
-			t.Errorf("%d lines give %d", i, len(s.total().Lines))
+		if i == bills.MaxUsageLines && len(totalOf(s).Lines) != i {
+			t.Errorf("%d lines give %d", i, len(totalOf(s).Lines))
 		}
-		row := billing.Row{RunningUS: one, VCPUMilliUS: one, MemoryMiBUS: one}
-		line := row.Whole()
-		line.Dimensions = map[string]string{"n": fmt.Sprint(i)}
-		s.addRow(&row, true)
-		s.addLines([]billing.RowLine{line}, false)
+		s.AddRow(&billing.Line{Usage: billing.Usage{Running: billing.Sum{1}}}, true)
+		s.AddLine(&lines.Line{Dimensions: sets.Dimensions(fmt.Sprintf(`{"n":"%d"}`, i)), Time: lines.Time{{1}}})
 	}
-	if total := s.total(); !total.LinesOmitted || len(total.Lines) > 0 || total.RunningUS.Int64() != bills.MaxUsageLines+2 {
+	if total := totalOf(s); !total.LinesOmitted || len(total.Lines) > 0 || total.RunningUS.Int64() != bills.MaxUsageLines+2 {
 		t.Errorf("the total is %v, with %d lines", total.RunningUS, len(total.Lines))
 	}
 }
@@ -195,7 +195,13 @@ func FuzzQuery(f *testing.F) {
 	f.Add("tenant=a&by=sandbox&limit=7&cursor=" + (&place{Tenant: xxh3.HashString("a"), To: 5}).cursor())
 	f.Add("tenant=%ff&from=2027-01-04T10:00:00Z&to=2027-01-04T09:00:00%2B01:00")
 	f.Add("tenant=a;by=window&limit=-1")
+	f.Add("tenant=a&by=day&tz=Asia/Tokyo&group_by=a,b")
+	f.Add("from=2027-01-04T10:00:00Z&min=values.a:b:-5&cursor=AAAAAAAA")
 	f.Fuzz(func(t *testing.T, text string) {
+		tenants, err := parseTenantsQuery(&http.Request{URL: &url.URL{RawQuery: text}})
+		if code := cell.CodeOf(err); err != nil && code != cell.Invalid && code != cell.BadCursor || err == nil && (tenants.amount == nil || tenants.least == nil) {
+			t.Errorf("the query of tenants is %+v, with the error %v", tenants, err)
+		}
 		q, err := parseQuery(&http.Request{URL: &url.URL{RawQuery: text}})
 		if code := cell.CodeOf(err); err != nil && code != cell.Invalid && code != cell.BadCursor {
 			t.Errorf("the refusal %v has the code %q", err, code)

@@ -10,7 +10,9 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/sums"
 )
 
 // view is a tenant's open windows at one moment. Requests share it, and do not change it.
@@ -25,8 +27,8 @@ type view struct {
 }
 
 type openRow struct {
-	billing.Row
-	lacksLines bool // because the view would have too many
+	start event.Time
+	*sums.Total
 }
 
 // batch is the tenants of one preview.
@@ -53,7 +55,7 @@ func (b *batch) previewWithRetries(biller core.Previewer) (views map[string]*vie
 // preview returns a view of each of some tenants.
 func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 	const mostLines = 10 * bills.MaxUsageLines // of a view, in all its windows
-	views, lines, window := map[string]*view{}, map[string]int{}, biller.WindowLength()
+	views, counts, window := map[string]*view{}, map[string]int{}, biller.WindowLength()
 	for _, tenant := range b.tenants {
 		views[tenant] = new(view)
 	}
@@ -63,17 +65,18 @@ func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 	if recent > 0 {
 		q.Enough = now.Add(-recent)
 	}
-	q.Visit = func(start event.Time, line *billing.Line) (err error) {
-		v := views[line.Tenant]
-		lines[line.Tenant] += line.Lines.Len()
-		row := openRow{lacksLines: line.Lines.Len() > bills.MaxUsageLines || lines[line.Tenant] > mostLines}
-		if row.lacksLines {
-			row.Row = line.Row(start, start.Add(window))
-		} else if row.Row, err = line.RowWithLines(start, start.Add(window)); row.Lines == nil {
-			row.Lines = []billing.RowLine{row.Whole()}
+	q.Visit = func(start event.Time, line *billing.Line) error {
+		v, total := views[line.Tenant], &sums.Total{MostLines: bills.MaxUsageLines}
+		v.rows = append(v.rows, openRow{start, total})
+		total.AddRow(line, line.Lines.Len() > 0)
+		if counts[line.Tenant] += line.Lines.Len(); counts[line.Tenant] > mostLines || line.Lines.Len() > total.MostLines {
+			total.OmitLines()
+			return nil
 		}
-		v.rows = append(v.rows, row)
-		return err
+		return new(lines.Reader).Each(line.Lines, func(l *lines.Line) error {
+			total.AddLine(l)
+			return nil
+		})
 	}
 	answer, err := biller.Preview(q)
 	if err != nil {
@@ -83,8 +86,8 @@ func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 		v.closedThrough = answer.Closed.Of(tenant)
 		v.asOf = max(answer.Charged.Of(tenant), v.closedThrough)
 		v.madeAt, v.freshAt = time.Now(), began.Add(-min(max(now.Sub(v.asOf), 0), recent))
-		slices.SortFunc(v.rows, func(a, b openRow) int { return int(a.Start - b.Start) })
-		v.sandboxes = max(v.meanRunning(), lines[tenant])
+		slices.SortFunc(v.rows, func(a, b openRow) int { return int(a.start - b.start) })
+		v.sandboxes = max(v.meanRunning(window), counts[tenant])
 	}
 	return views, nil
 }
@@ -103,12 +106,12 @@ func (b *batch) allowedAge(bookBytes int64) time.Duration {
 }
 
 // meanRunning returns how many sandboxes have run at once on average, in the view's busiest window.
-func (v *view) meanRunning() int {
+func (v *view) meanRunning(window time.Duration) int {
 	most := 0.0
 	for i := range v.rows {
 		row := &v.rows[i]
-		micros, _ := row.RunningUS.Float64()
-		most = max(most, micros/float64(max(min(row.End, v.asOf)-row.Start, 1)))
+		micros, _ := row.Whole().RunningUS.Float64()
+		most = max(most, micros/float64(max(min(row.start.Add(window), v.asOf)-row.start, 1)))
 	}
 	return int(min(most, math.MaxInt32))
 }

@@ -10,10 +10,11 @@ import (
 // that: after an outage of the database every entry is old, and that is no reason to take over.
 //
 // So the time between two looks counts only up to the length of the gap before it. One long gap then counts as
-// a usual one, while the gaps of a database that stays slow add up. Only a renewal starts the count again.
+// a usual one, while the gaps of a database that stays slow add up. Only a renewal or a write starts the count again.
 type quiet struct {
 	lookedAt time.Time
 	lastGap  time.Duration
+	work     int64                // as billdb.DB.Activity last gave it
 	entries  map[string]unchanged // by name
 }
 
@@ -39,6 +40,15 @@ func (q *quiet) note(now time.Time, present []billdb.Presence) {
 		entries[p.Name] = entry
 	}
 	q.lookedAt, q.lastGap, q.entries = now, gap, entries
+}
+
+// noteWork follows note. A leader whose own writes hold up its renewals is not silent.
+func (q *quiet) noteWork(leader string, work int64) {
+	if entry, listed := q.entries[leader]; listed && q.work != 0 && work != q.work {
+		entry.counted = 0
+		q.entries[leader] = entry
+	}
+	q.work = work
 }
 
 // isSilent judges an entry of the last look. Its count began up to an Interval after its renewal.

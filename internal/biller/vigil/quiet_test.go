@@ -41,3 +41,17 @@ func TestABillerThatRenewsAsOftenAsASlowDatabaseAllowsIsNotSilent(t *testing.T) 
 		}
 	}
 }
+
+func TestBug3840ALeaderThatWritesIsNotSilentThoughItsRenewalsAreHeldUp(t *testing.T) {
+	const writes = 20
+	var q quiet
+	entry := billdb.Presence{Name: "leader", RenewedAt: time.Unix(1, 0)}
+	for look := range int64(2 * writes) {
+		q.note(entry.RenewedAt.Add(entry.Age), []billdb.Presence{entry})
+		q.noteWork(entry.Name, 1+min(look, writes))
+		if since := time.Duration(look-writes) * Interval; q.isSilent(entry) != (since >= Silence-Interval) {
+			t.Fatalf("%v after its last write, whether it is silent: %v", since, q.isSilent(entry))
+		}
+		entry.Age += Interval
+	}
+}

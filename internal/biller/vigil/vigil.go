@@ -26,7 +26,7 @@ const (
 // View is what one look at the database showed.
 type View struct {
 	Leader string // the session that has made the last commit
-	// Silent says that the leader has left the roster, or has not renewed its entry although it could have.
+	// Silent says that the leader has left the roster, or has neither renewed its entry nor written, although it could have.
 	Silent bool
 	// Frozen says that some biller has stopped renewing its entry and has not left, so it may hold a lock.
 	Frozen bool
@@ -66,7 +66,8 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 		return err
 	}
 	// The head is read first, since a biller makes its entry before its first commit.
-	if view.Leader, err = v.db.Leader(ctx); err != nil {
+	var work int64
+	if view.Leader, work, err = v.db.Activity(ctx); err != nil {
 		return err
 	}
 	present, err := roster.List(ctx)
@@ -74,6 +75,7 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 		return err
 	}
 	v.quiet.note(time.Now(), present)
+	v.quiet.noteWork(view.Leader, work)
 	for _, p := range present {
 		silent := v.quiet.isSilent(p)
 		if p.Name != v.name && p.Age.Abs() <= Silence {
@@ -95,14 +97,17 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 
 // Run looks until ctx ends. It then removes the biller's entry, so that a standby takes over at once.
 func (v *Vigil) Run(ctx context.Context) {
-	var freeing sync.WaitGroup
-	freeing.Go(func() { repeat(ctx, v.endFrozenCommit) })
+	var beside sync.WaitGroup
+	beside.Go(func() { repeat(ctx, v.endFrozenCommit) })
+	beside.Go(func() { repeat(ctx, v.renew) })                 // on a full link, one connection can stall for seconds
 	repeat(ctx, func(ctx context.Context) { _ = v.Look(ctx) }) // the biller's other requests tell of a database that fails
-	freeing.Wait()
+	beside.Wait()
 	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), Interval)
 	defer cancel()
 	_ = v.db.Roster().Remove(leaving, v.name) // otherwise the entry ages
 }
+
+func (v *Vigil) renew(ctx context.Context) { _ = v.db.Roster().Renew(ctx, v.name, *v.files.Load()) }
 
 // repeat makes a request after each Interval, until ctx ends.
 func repeat(ctx context.Context, request func(context.Context)) {
@@ -122,6 +127,6 @@ func (v *Vigil) endFrozenCommit(ctx context.Context) {
 	err := v.db.EndFrozenCommit(ctx, Silence-2*Interval)
 	if err != nil && ctx.Err() == nil && time.Since(v.warnedAt) > time.Minute {
 		v.warnedAt = time.Now()
-		v.log.Warn("cannot end a commit that the silent biller may have left open; give both billers one role", "error", err)
+		v.log.Warn("cannot end a commit that the silent biller may have left open; if the server is up, give both billers one role", "error", err)
 	}
 }

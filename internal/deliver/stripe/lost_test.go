@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
@@ -660,13 +661,18 @@ func (r *rig) activeMeters() (map[string]account.Meter, error) {
 	return meters, err
 }
 
+// Every file goes back but the billing database's own. The probe cannot find what the later copy sent.
 func TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice(t *testing.T) {
-	var wrong error
+	path := filepath.Join(t.TempDir(), "bills.db")
+	db := testkit.Must(billdb.Open(t.Context(), path))
+	testkit.Must(db.Pin(t.Context(), billdb.Pin{Cells: []billdb.Cell{{ID: 1, Name: "c"}}, WindowSeconds: 3600}))
+	testkit.Check(t, db.Close())
 	simulate(t, func(r *rig) {
+		r.bills = path
 		r.goBackWithoutTheBills(withNewCustomer(renamedTokens()), tokenMeter, time.Minute)
-		if err := r.round(); answerTo(err) == "" {
-			wrong = fmt.Errorf("the same usage is sent again, with %s and %v", fmt.Sprint(err), r.listed())
+		for _, beside := range testkit.Must(filepath.Glob(path + "?*")) {
+			testkit.Check(t, os.Remove(beside))
 		}
+		r.expectStop()
 	})
-	testkit.KnownBug(t, 3645, wrong)
 }

@@ -90,6 +90,7 @@ type rig struct {
 	setbacks []bills.Setback
 
 	witness memoryWitness
+	bills   string // if set, the billing database that takes the place of witness
 
 	life     *life
 	receiver *Receiver
@@ -131,6 +132,9 @@ func (r *rig) tryStart() (err error) {
 	r.life = &life{fake: r.fake}
 	r.life.Context, r.life.kill = context.WithCancel(context.Background())
 	config := Config{Address: "http://127.0.0.1", MappingFile: filepath.Join(r.dir, "stripe.yaml"), Transport: r.life, Witness: &r.witness}
+	if r.bills != "" {
+		config.Witness = witness.Witness{DSN: r.bills}
+	}
 	r.receiver, err = Open(r.life, config, deliver.Options{State: store, Secret: r.key, Log: slog.New(slog.DiscardHandler)})
 	r.courier = &deliver.Courier{Source: r, Receiver: r.receiver, State: store, StartedAt: event.TimeOf(time.Now())}
 	return err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -89,11 +88,16 @@ func (r *Receiver) sendBatch(ctx context.Context, events []outbox.Event) error {
 		return err
 	}
 	last := slices.MaxFunc(events, func(a, b outbox.Event) int { return cmp.Compare(a.WindowEnd, b.WindowEnd) })
-	signed := false
-	r.signOnce = sync.OnceValue(func() error {
-		signed = true
-		return r.sign(ctx, last.WindowEnd)
-	})
+	signed, turn := false, make(chan error, 1) // signing can sleep, and a simulated clock stands while a lane waits for a mutex
+	turn <- nil
+	r.signOnce = func() error {
+		err := <-turn
+		if !signed {
+			signed, err = true, r.sign(ctx, last.WindowEnd)
+		}
+		turn <- err
+		return err
+	}
 	if err := r.sendLanes(ctx, lanes); err != nil || !signed {
 		return err
 	}

@@ -21,6 +21,9 @@
 // guessed << 17 in the first number of a move. A guessed event whose move gives its own time was not moved.
 //
 // A block has version 4 if one of its events needs level 3. That version adds two fields to a shape.
+//
+// Version 5 is the numbered block of package generation, which does not stand alone and is never in a journal. Count,
+// Level, Weight, MayMention, HasIDs and BeforeIDs take it. Decoding it needs its generation.Table.
 package block
 
 import (
@@ -32,6 +35,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -143,12 +147,20 @@ func ViewBare(data []byte, c *event.Columns, text *[]byte) error {
 // NoIDs ends a block whose events have no ids.
 const NoIDs = "\x00"
 
-// HasIDs looks only at a block's last byte, so it can miss the ids of one in which some events have none.
-func HasIDs(data []byte) bool { return !bytes.HasSuffix(data, []byte(NoIDs)) }
+// HasIDs looks only at an ordinary block's last byte, so it can miss the ids of one in which some events have none.
+func HasIDs(data []byte) bool {
+	if h, err := generation.HeadOf(data); err == nil {
+		return h.IDBytes > len(NoIDs)
+	}
+	return !bytes.HasSuffix(data, []byte(NoIDs))
+}
 
 // BeforeIDs returns the start of a block, which with NoIDs after it is the block without its ids.
 // It returns nil if the block is malformed. scratch is overwritten.
 func BeforeIDs(data []byte, scratch *event.Columns) []byte {
+	if h, err := generation.HeadOf(data); err == nil {
+		return data[:len(data)-h.IDBytes]
+	}
 	found, err := decodeParts(data, scratch, leftOut, MaxBytes, nil)
 	if err != nil {
 		return nil
@@ -181,8 +193,11 @@ func checkHead(data []byte) error {
 	if len(data) == 0 || len(data) > MaxBytes {
 		return ErrMalformed
 	}
+	if generation.Is(data) {
+		return generation.ErrUndefined
+	}
 	if data[0] < level1Version || data[0] > level3Version {
-		return fmt.Errorf("the block has format version %d, and this release reads versions %d to %d", data[0], level1Version, level3Version)
+		return fmt.Errorf("the block has format version %d, and this release reads versions %d to %d", data[0], level1Version, generation.Version)
 	}
 	return nil
 }

@@ -35,10 +35,15 @@ func (h *Hash) addNumber(n uint64) { h.add(n, n) }
 
 func (h *Hash) addHash(next *Hash) { h.add(next[0], next[1]) }
 
+// Name is 96 bits of a Hash.
+type Name [3]uint32
+
+func (h *Hash) name() Name { return Name{uint32(h[0]), uint32(h[1]), uint32(h[1] >> 32)} }
+
 // Gist is a shape, for a reader that has met most shapes before. It needs no string to find what it knows of them.
 type Gist struct {
 	// Name is the hash of the tenant and the sandbox.
-	Name Hash
+	Name Name
 	// Form is the same only for shapes that give the same fields, and have the same meters, further sizes, dimensions,
 	// note and event.AssumedLabel.
 	Form Hash
@@ -73,17 +78,17 @@ func (g *Gist) Sizes(room *[len(sizeNames)]event.Value) []event.Value {
 
 // Take gives the Skimmer events that have been decoded already.
 func (s *Skimmer) Take(c *event.Columns) {
-	s.decoded = c.Shapes
+	s.decoded, s.table = c.Shapes, nil
 	for i := range resize(&s.Gists, len(c.Shapes)) {
 		shape, g := &c.Shapes[i], &s.Gists[i]
 		g.Boot, g.Change, g.Down, g.Meters, g.given = shape.Boot, shape.Change, shape.Down, len(shape.Meters), givenBy(shape)
 		for _, size := range shape.Sizes {
 			g.amounts[slices.Index(sizeNames[:], size.Name)] = size.Amount
 		}
-		g.Name = emptyHash
-		s.addString(&g.Name, shape.Tenant)
-		s.addString(&g.Name, shape.Sandbox)
-		g.Form = s.formOf(shape, g.given)
+		name := emptyHash
+		s.addString(&name, shape.Tenant)
+		s.addString(&name, shape.Sandbox)
+		g.Name, g.Form = name.name(), s.formOf(shape, g.given)
 	}
 }
 

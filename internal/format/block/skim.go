@@ -25,6 +25,7 @@ type Skimmer struct {
 	packed  []byte
 	shape   event.Shape
 	pools   event.Columns // of shape
+	numbered
 }
 
 type word struct {
@@ -38,7 +39,7 @@ type word struct {
 func (s *Skimmer) Skim(data []byte) (*event.Columns, error) {
 	c := &s.columns
 	c.Reset()
-	s.Gists, s.IDBytes, s.decoded, s.strings = s.Gists[:0], 0, nil, s.strings[:0]
+	s.Gists, s.IDBytes, s.decoded, s.strings, s.table = s.Gists[:0], 0, nil, s.strings[:0], nil
 	if err := checkHead(data); err != nil {
 		return nil, err
 	}
@@ -202,24 +203,23 @@ func (s *Skimmer) readGist(g *Gist, c *cursor, mostGiven int) {
 			form.addHash(s.hashOf(c.word()))
 		}
 	}
-	g.Name, g.Form, g.given = name, form, given
+	g.Name, g.Form, g.given = name.name(), form, given
 }
 
 func (s *Skimmer) hashOf(number uint64) *Hash {
 	w := &s.words[number]
 	if w.hash[0] == 0 {
-		s.hashWord(w)
+		w.hash = s.hashPacked(s.text[w.at:][:w.length])
 	}
 	return &w.hash
 }
 
-func (s *Skimmer) hashWord(w *word) {
-	packed := s.text[w.at:][:w.length]
+func (s *Skimmer) hashPacked(packed []byte) Hash {
 	if len(packed) > uuidBytes { // which could be packed in more than one way
 		s.packed = event.PackID(s.packed[:0], unsafe.String(&packed[0], len(packed)-1))
 		packed = s.packed
 	}
-	w.hash = hashOf(packed)
+	return hashOf(packed)
 }
 
 func (s *Skimmer) stringOf(number uint64) string {
@@ -239,6 +239,9 @@ func (s *Skimmer) Names(shape int) (tenant, sandbox string) {
 	if s.decoded != nil {
 		return s.decoded[shape].Tenant, s.decoded[shape].Sandbox
 	}
+	if s.table != nil {
+		return s.table.NameOf(s.rows.Shapes[shape].Key, &s.strings)
+	}
 	words := s.numbers[s.Gists[shape].fields:]
 	return s.stringOf(words[0]), s.stringOf(words[1])
 }
@@ -247,6 +250,11 @@ func (s *Skimmer) Names(shape int) (tenant, sandbox string) {
 func (s *Skimmer) Shape(number int) *event.Shape {
 	if s.decoded != nil {
 		return &s.decoded[number]
+	}
+	if s.table != nil {
+		s.pools.Reset()
+		s.shape = s.table.Shape(s.rows.Shapes[number], &s.pools, &s.strings, true)
+		return &s.shape
 	}
 	g, shape, pools := &s.Gists[number], &s.shape, &s.pools
 	c := cursor{numbers: s.numbers, at: g.fields}

@@ -4,16 +4,23 @@ import (
 	"math/bits"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 // The memory that each part of an event.Columns takes. Text can double, as a UUID does when it is unpacked.
 const eventWeight, shapeWeight, valueWeight, meterWeight, labelWeight, amountWeight, moveWeight, textGrowth = 16, 192, 24, 16, 32, 8, 24, 2
 
+// numberedWeight stands for an event of a numbered block, which mostly has a shape of its own. Its table has the text.
+const numberedWeight = eventWeight + shapeWeight + 3*valueWeight + 3*labelWeight
+
 // Weight is about the memory that Decode takes for a block, which can be ten thousand times its
 // size. So whatever holds many blocks decoded must be limited by this. It reads only the shapes'
 // fields and, if there are meters, the keys. For a malformed block the result means nothing.
 func Weight(data []byte) int {
+	if generation.Is(data) {
+		return len(data) + numberedWeight*Count(data)
+	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
 	r.begin(data, MaxBytes)

@@ -1,4 +1,4 @@
-// Package column stores lists of numbers, and other streams of bytes, compressed for a log's packed forms.
+// Package column reads the compressed lists of numbers, and other streams of bytes, in a log's packed forms.
 package column
 
 import (
@@ -17,10 +17,7 @@ const (
 	decoders = 4
 )
 
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<17), zstd.WithEncoderCRC(false))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(decoders), zstd.WithDecoderMaxMemory(maxStreamBytes))
-)
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(decoders), zstd.WithDecoderMaxMemory(maxStreamBytes))
 
 // Column holds varints with their first bytes in one stream, their second in another and the rest
 // in a third, because the bytes of one stream are then alike.
@@ -28,15 +25,6 @@ type Column [planes][]byte
 
 // Len returns how many numbers the column has.
 func (c *Column) Len() int { return len(c[0]) }
-
-// Put adds a number at the end.
-func (c *Column) Put(v uint64) {
-	plane := 0
-	for ; v >= 0x80; v, plane = v>>7, min(plane+1, planes-1) {
-		c[plane] = append(c[plane], byte(v)|0x80)
-	}
-	c[plane] = append(c[plane], byte(v))
-}
 
 // Take removes the first number. If there is none, it makes the owner bad.
 func (c *Column) Take(owner *varint.Reader) (v uint64) {
@@ -65,17 +53,7 @@ func Streams(columns ...*Column) (all []*[]byte) {
 	return all
 }
 
-// Append appends each stream as a length and a zstd frame.
-func Append(dst []byte, streams []*[]byte) []byte {
-	var frame []byte
-	for _, stream := range streams {
-		frame = compressor.EncodeAll(*stream, frame[:0])
-		dst = varint.AppendSized(dst, frame)
-	}
-	return dst
-}
-
-// Read is the inverse of Append. It makes the reader bad if a stream is malformed.
+// Read takes each stream from a length and a zstd frame. It makes the reader bad if a stream is malformed.
 func Read(in *varint.Reader, streams []*[]byte) {
 	for _, stream := range streams {
 		var err error

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -15,18 +13,6 @@ import (
 
 // MostCuts limits the unsealed windows that one entry takes the cutoff over, since each lists the passed producers.
 const MostCuts = 64
-
-// The numbers of wire.Entry.Late and Resent.
-const lateField, resentField = 29, 31
-
-// MarksBatches reports whether some whole fields of a stored entry say something of its batches that they would lose in another entry.
-func MarksBatches(fields []byte) (marks bool) {
-	_ = eachField(fields, func(f field) error { // whoever parses the entry meets any fault
-		marks = marks || f.is(lateField, protowire.VarintType) || f.is(resentField, protowire.BytesType)
-		return nil
-	})
-	return marks
-}
 
 // DueFrom is the earliest time at which the entry's events are due, or Unset if each is due at its own time.
 func (e *Entry) DueFrom() event.Time {

@@ -73,9 +73,7 @@ func FuzzCuts(f *testing.F) {
 		if e.Parse(data) != nil || len(e.Losses)+len(e.Cuts.GetLosses()) > 0 { // a loss lists every window that it spans
 			return
 		}
-		if _, err := e.ResentRuns(); err == nil && e.Late && !MarksBatches(data) {
-			t.Fatalf("%v has no mark", &e.Entry)
-		}
+		_, _ = e.ResentRuns() // it must not panic
 		cuts := e.AppendCuts(nil, time.Second, cell.Cursor{})
 		if len(cuts) > MostCuts+len(data) || !slices.IsSortedFunc(cuts, func(a, b cell.Cut) int { return cmp.Compare(a.Start, b.Start) }) {
 			t.Fatalf("%v has the cuts %+v", &e.Entry, cuts)

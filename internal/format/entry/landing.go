@@ -2,10 +2,13 @@ package entry
 
 import (
 	"errors"
+	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -19,6 +22,8 @@ type Landing struct {
 	Sum      event.Sum
 	Block    []byte
 	Bound    event.Time
+	// Table has the definitions that a numbered block needs. Tables.Follow sets it, and it is not encoded.
+	Table *generation.Table
 }
 
 // Wire returns the landing for the protobuf library to encode. It shares the block.
@@ -51,27 +56,17 @@ func (l *Landing) AppendField(dst []byte) []byte {
 	return l.Append(appendLength(dst, batchesField, size))
 }
 
-// LargeEvents and LargeBytes each make a block so large that it gains too little from sharing shapes with others.
-const (
-	LargeEvents = 4096
-	LargeBytes  = 128 << 10
-)
+// LargeEvents and largeBytes each mark a block as a backlog's, and not live traffic.
+const LargeEvents, largeBytes = 4096, 128 << 10
 
-// IsLarge reports whether a replica stores the landing's block as it came.
-func (l Landing) IsLarge() bool { return l.Count >= LargeEvents || len(l.Block) >= LargeBytes }
+// parsed spares HasBacklog, which sees every entry that a replica appends, from making a list of landings each time.
+var parsed = sync.Pool{New: func() any { return new(Entry) }}
 
-// AroundLandings returns the fields of a valid entry that precede its first landing, and those
-// that follow its last.
-func AroundLandings(data []byte) (before, after []byte) {
-	before = data
-	for rest := data; len(rest) > 0; {
-		number, _, size := protowire.ConsumeField(rest)
-		if number == batchesField {
-			before, after = before[:min(len(before), len(data)-len(rest))], rest[size:]
-		}
-		rest = rest[size:]
-	}
-	return before, after
+// HasBacklog reports whether a stored entry has a large block.
+func HasBacklog(data []byte) bool {
+	e := parsed.Get().(*Entry)
+	defer parsed.Put(e)
+	return e.Parse(data) == nil && slices.ContainsFunc(e.Landings, func(l Landing) bool { return l.Count >= LargeEvents || len(l.Block) >= largeBytes })
 }
 
 func appendSized(dst []byte, field protowire.Number, v []byte) []byte {

@@ -12,7 +12,8 @@ import (
 
 func TestALandingIsWrittenAndReadAsTheLibraryWould(t *testing.T) {
 	full := Landing{Host: []byte("h"), Epoch: 2, FirstSeq: 300, Count: 4, Sum: 5, Block: []byte("block"), Bound: 7}
-	if fields := full.Wire().ProtoReflect().Descriptor().Fields().Len(); fields != reflect.TypeFor[Landing]().NumField() {
+	const unencoded = 1 // Table
+	if fields := full.Wire().ProtoReflect().Descriptor().Fields().Len(); fields != reflect.TypeFor[Landing]().NumField()-unencoded {
 		t.Fatalf("wire.Landing has %d fields", fields)
 	}
 	for _, l := range []Landing{full, {Host: []byte("h"), Epoch: 1, Bound: 7}, {Count: 9}} {

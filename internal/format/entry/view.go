@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -43,13 +44,43 @@ func (l *Landing) Producer() event.Producer {
 func (r Run) Seq() event.Seq { return r.FirstSeq + event.Seq(r.From) }
 
 // Decode replaces c with the run's events. Their ids may point into the entry's bytes.
-func (r Run) Decode(c *event.Columns) error { return r.decode(c, block.View) }
+func (r Run) Decode(c *event.Columns) error {
+	if generation.Is(r.Block) {
+		return r.cut(c, r.Table.Expand(r.Block, r.FirstSeq, c))
+	}
+	return r.cut(c, block.View(r.Block, c))
+}
 
 // DecodeBare is Decode without what block.DecodeBare leaves out.
-func (r Run) DecodeBare(c *event.Columns) error { return r.decode(c, block.DecodeBare) }
+func (r Run) DecodeBare(c *event.Columns) error {
+	if generation.Is(r.Block) {
+		return r.cut(c, r.Table.ExpandBare(r.Block, c, nil))
+	}
+	return r.cut(c, block.DecodeBare(r.Block, c))
+}
 
-func (r Run) decode(c *event.Columns, decode func([]byte, *event.Columns) error) error {
-	if err := decode(r.Block, c); err != nil {
+// Whole is the run of all the landing's events.
+func (l *Landing) Whole() Run { return Run{l, 0, int(l.Count)} }
+
+// Plain returns the landing's events in an ordinary block, which stands alone. That is its own block, unless that is numbered.
+func (l *Landing) Plain() ([]byte, error) {
+	if !generation.Is(l.Block) {
+		return l.Block, nil
+	}
+	var expanded event.Columns
+	if err := l.Whole().Decode(&expanded); err != nil {
+		return nil, err
+	}
+	var events event.Builder // which has each shape once, as the journal's block did
+	if events.AddColumns(&expanded); events.Bytes() > block.MaxBytes {
+		return nil, fmt.Errorf("batch of %s at seq %d is larger than any journal's", l.Producer(), l.FirstSeq)
+	}
+	return block.Append(nil, &events.Columns), nil
+}
+
+// cut takes the result of decoding the run's whole block into c.
+func (r Run) cut(c *event.Columns, err error) error {
+	if err != nil {
 		return fmt.Errorf("batch of %s at seq %d: %w", r.Producer(), r.FirstSeq, err)
 	}
 	if c.Len() != int(r.Count) {

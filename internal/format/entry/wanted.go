@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -19,7 +20,6 @@ type Wanted struct {
 	Tenant, Sandbox string     // if set, only such events; a replica tallies those that it leaves out
 	From, To        event.Time // only times in [From, To); an Unset To is no limit
 	NoIDs           bool       // the events' ids are not needed
-	Joined          bool       // only each producer's events need be in order within a frame
 }
 
 // NoEvents wants only notices, seals and watermarks.
@@ -29,7 +29,7 @@ var NoEvents = Wanted{From: event.MaxTime + 1}
 func WantedBy(request *wire.ReadRequest) Wanted {
 	return Wanted{
 		Host: request.Host, Tenant: string(request.Tenant), Sandbox: string(request.Sandbox),
-		From: event.Time(request.From), To: event.Time(request.To), NoIDs: request.NoIds, Joined: request.Joined,
+		From: event.Time(request.From), To: event.Time(request.To), NoIDs: request.NoIds,
 	}
 }
 
@@ -37,7 +37,7 @@ func WantedBy(request *wire.ReadRequest) Wanted {
 func (w Wanted) Request() *wire.ReadRequest {
 	return &wire.ReadRequest{
 		Version: wire.ReadVersion, Host: w.Host, Tenant: []byte(w.Tenant), Sandbox: []byte(w.Sandbox),
-		From: int64(w.From), To: int64(w.To), NoIds: w.NoIDs, Joined: w.Joined, Level: cell.HighestLevel,
+		From: int64(w.From), To: int64(w.To), NoIds: w.NoIDs, Level: cell.HighestLevel,
 	}
 }
 
@@ -75,44 +75,43 @@ func (w Wanted) Shape(s *event.Shape) bool {
 
 const (
 	blockField = 6 // of wire.Landing
-	// minCutBytes is the smallest block that loses its ids. A live batch is smaller, and is mostly
+	// minCutBytes is the smallest ordinary block that loses its ids. A live batch is smaller, and is mostly
 	// shapes, which must be decoded to find the ids: that costs much and saves a fifth at most.
 	minCutBytes = 8 << 10
+	// CutShrinkage is about how many times smaller an entry is without its ids.
+	CutShrinkage = 4
 )
 
-// WorthCutting reports whether WithoutIDs would look for the landing's ids.
-func (l Landing) WorthCutting() bool { return len(l.Block) >= minCutBytes && block.HasIDs(l.Block) }
+// WorthCutting reports whether WithoutIDs takes the landing's ids out.
+func (l *Landing) WorthCutting() bool {
+	return (len(l.Block) >= minCutBytes || generation.Is(l.Block)) && block.HasIDs(l.Block)
+}
 
-// WithoutIDs returns a stored entry with the ids cut from its larger blocks, and every other field as it
+// WithoutIDs returns a stored entry with the ids cut from its numbered and larger blocks, and every other field as it
 // was. That is data itself if there were none. scratch is overwritten.
 func WithoutIDs(data []byte, scratch *event.Columns) ([]byte, error) {
-	var out, landing []byte
+	var out, cut []byte
 	copied, at := 0, 0 // offsets in data: how much out stands for, and the end of the present field
 	err := eachField(data, func(batch field) error {
 		at += len(batch.whole)
-		if !batch.is(batchesField, protowire.BytesType) || len(batch.bytes) < minCutBytes {
+		if !batch.is(batchesField, protowire.BytesType) {
 			return nil
 		}
-		var head []byte
-		landing = landing[:0]
-		err := eachField(batch.bytes, func(f field) error {
-			if !f.is(blockField, protowire.BytesType) {
-				landing = append(landing, f.whole...)
-			} else if block.HasIDs(f.bytes) {
-				head = block.BeforeIDs(f.bytes, scratch)
-			}
-			return nil
-		})
-		if head == nil {
+		var l Landing
+		if err := l.parse(batch.bytes); err != nil || !l.WorthCutting() {
 			return err
 		}
-		size := len(head) + len(block.NoIDs)
-		landing = appendLength(landing, blockField, size)
-		out = append(out, data[copied:at-len(batch.whole)]...)
-		out = append(appendLength(out, batchesField, len(landing)+size), landing...)
-		out = append(append(out, head...), block.NoIDs...)
-		copied = at
-		return err
+		head := block.BeforeIDs(l.Block, scratch)
+		if head == nil {
+			return nil
+		}
+		if out == nil {
+			out = make([]byte, 0, len(data)/CutShrinkage)
+		}
+		cut = append(append(cut[:0], head...), block.NoIDs...)
+		l.Block = cut
+		out, copied = l.AppendField(append(out, data[copied:at-len(batch.whole)]...)), at
+		return nil
 	})
 	if out == nil || err != nil {
 		return data, err

@@ -134,7 +134,9 @@ type Entry struct {
 	// Only if the entry takes the cutoff over a window's end, and its sealed windows do not say the same.
 	Cuts *Cuts `protobuf:"bytes,30,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	// After a recovery: the runs of each batch whose events the earlier life may have billed. The first span begins with the batch.
-	Resent        []*Naming `protobuf:"bytes,31,rep,name=resent,proto3" json:"resent,omitempty"`
+	Resent []*Naming `protobuf:"bytes,31,rep,name=resent,proto3" json:"resent,omitempty"`
+	// From level 3: no numbered block of this entry, or of any later one, needs a definition from more than so many entries before this one.
+	Lookback      uint64 `protobuf:"varint,40,opt,name=lookback,proto3" json:"lookback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *Entry) GetResent() []*Naming {
 		return x.Resent
 	}
 	return nil
+}
+
+func (x *Entry) GetLookback() uint64 {
+	if x != nil {
+		return x.Lookback
+	}
+	return 0
 }
 
 // Cuts describes the windows whose ends an entry takes the cutoff over.
@@ -1116,6 +1125,7 @@ type Naming struct {
 	Droppable *Droppable `protobuf:"bytes,12,opt,name=droppable,proto3" json:"droppable,omitempty"`
 	// From level 3: runs that the journal has found to have gone on in two machines. A naming with none leaves them as they were.
 	ForkedRuns    []uint64 `protobuf:"fixed64,13,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"`
+	Labels        *string  `protobuf:"bytes,20,opt,name=labels,proto3,oneof" json:"labels,omitempty"` // from level 3: a cell.Labels. If it is absent, they stay as they were.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1221,13 @@ func (x *Naming) GetForkedRuns() []uint64 {
 		return x.ForkedRuns
 	}
 	return nil
+}
+
+func (x *Naming) GetLabels() string {
+	if x != nil && x.Labels != nil {
+		return *x.Labels
+	}
+	return ""
 }
 
 // Droppable says that an epoch's journal confirms events only once they have landed, and that all which it had confirmed has landed.
@@ -1458,6 +1475,7 @@ type Control struct {
 	//	*Control_DroppedBy
 	//	*Control_Clocks
 	//	*Control_Database
+	//	*Control_Amendment
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1581,6 +1599,15 @@ func (x *Control) GetDatabase() *Database {
 	return nil
 }
 
+func (x *Control) GetAmendment() *Amendment {
+	if x != nil {
+		if x, ok := x.Change.(*Control_Amendment); ok {
+			return x.Amendment
+		}
+	}
+	return nil
+}
+
 type isControl_Change interface {
 	isControl_Change()
 }
@@ -1621,6 +1648,10 @@ type Control_Database struct {
 	Database *Database `protobuf:"bytes,40,opt,name=database,proto3,oneof"` // in place of that owner's last; from level 3
 }
 
+type Control_Amendment struct {
+	Amendment *Amendment `protobuf:"bytes,50,opt,name=amendment,proto3,oneof"` // from level 3
+}
+
 func (*Control_SetReader) isControl_Change() {}
 
 func (*Control_DeleteReader) isControl_Change() {}
@@ -1638,6 +1669,77 @@ func (*Control_DroppedBy) isControl_Change() {}
 func (*Control_Clocks) isControl_Change() {}
 
 func (*Control_Database) isControl_Change() {}
+
+func (*Control_Amendment) isControl_Change() {}
+
+// Amendment is a bills.Amendment. The other fields repeat what the leader searches by.
+type Amendment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Undoes        string                 `protobuf:"bytes,3,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	Sandbox       string                 `protobuf:"bytes,4,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // of a void
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_entry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Amendment) GetJson() []byte {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
+func (x *Amendment) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Amendment) GetUndoes() string {
+	if x != nil {
+		return x.Undoes
+	}
+	return ""
+}
+
+func (x *Amendment) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
 
 // Database is what a billing database has said of itself. See cell.Database.
 type Database struct {
@@ -1657,7 +1759,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1771,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1784,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Database) GetOwner() string {
@@ -1758,7 +1860,7 @@ type CloseAtChange struct {
 
 func (x *CloseAtChange) Reset() {
 	*x = CloseAtChange{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1872,7 @@ func (x *CloseAtChange) String() string {
 func (*CloseAtChange) ProtoMessage() {}
 
 func (x *CloseAtChange) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1885,7 @@ func (x *CloseAtChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAtChange.ProtoReflect.Descriptor instead.
 func (*CloseAtChange) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CloseAtChange) GetFrom() int64 {
@@ -1811,7 +1913,7 @@ type BilledCell struct {
 
 func (x *BilledCell) Reset() {
 	*x = BilledCell{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1925,7 @@ func (x *BilledCell) String() string {
 func (*BilledCell) ProtoMessage() {}
 
 func (x *BilledCell) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1938,7 @@ func (x *BilledCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledCell.ProtoReflect.Descriptor instead.
 func (*BilledCell) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BilledCell) GetId() uint64 {
@@ -1872,7 +1974,7 @@ type HostClocks struct {
 
 func (x *HostClocks) Reset() {
 	*x = HostClocks{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1986,7 @@ func (x *HostClocks) String() string {
 func (*HostClocks) ProtoMessage() {}
 
 func (x *HostClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1999,7 @@ func (x *HostClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
 func (*HostClocks) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostClocks) GetHost() string {
@@ -1933,7 +2035,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2047,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2060,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -1992,7 +2094,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2106,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2119,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -2039,7 +2141,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2153,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2166,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -2119,7 +2221,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2233,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2246,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -2235,7 +2337,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2349,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2362,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{24}
+	return file_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -2290,7 +2392,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2404,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2417,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{25}
+	return file_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -2357,7 +2459,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2471,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2484,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{26}
+	return file_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -2414,7 +2516,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[27]
+	mi := &file_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2528,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[27]
+	mi := &file_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2541,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{27}
+	return file_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Word) GetHost() string {
@@ -2493,7 +2595,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[28]
+	mi := &file_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2607,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[28]
+	mi := &file_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2620,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{28}
+	return file_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2583,7 +2685,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[29]
+	mi := &file_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2697,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[29]
+	mi := &file_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2710,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{29}
+	return file_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2643,7 +2745,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xbe\b\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xda\b\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -2678,7 +2780,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x06cutoff\x18\x1c \x01(\x10R\x06cutoff\x12\x12\n" +
 	"\x04late\x18\x1d \x01(\bR\x04late\x12\"\n" +
 	"\x04cuts\x18\x1e \x01(\v2\x0e.plimsoll.CutsR\x04cuts\x12(\n" +
-	"\x06resent\x18\x1f \x03(\v2\x10.plimsoll.NamingR\x06resent\"\xa8\x01\n" +
+	"\x06resent\x18\x1f \x03(\v2\x10.plimsoll.NamingR\x06resent\x12\x1a\n" +
+	"\blookback\x18( \x01(\x04R\blookback\"\xa8\x01\n" +
 	"\x04Cuts\x12(\n" +
 	"\x06landed\x18\x01 \x03(\v2\x10.plimsoll.WindowR\x06landed\x12$\n" +
 	"\x04late\x18\x02 \x01(\v2\x10.plimsoll.WindowR\x04late\x12(\n" +
@@ -2736,7 +2839,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
 	"\tRunRanges\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xa4\x02\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xcc\x02\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
@@ -2748,7 +2851,9 @@ const file_entry_proto_rawDesc = "" +
 	"\aby_copy\x18\v \x01(\bR\x06byCopy\x121\n" +
 	"\tdroppable\x18\f \x01(\v2\x13.plimsoll.DroppableR\tdroppable\x12\x1f\n" +
 	"\vforked_runs\x18\r \x03(\x06R\n" +
-	"forkedRuns\"E\n" +
+	"forkedRuns\x12\x1b\n" +
+	"\x06labels\x18\x14 \x01(\tH\x00R\x06labels\x88\x01\x01B\t\n" +
+	"\a_labels\"E\n" +
 	"\tDroppable\x12$\n" +
 	"\x0efence_after_ms\x18\x01 \x01(\rR\ffenceAfterMs\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\"\xb5\x01\n" +
@@ -2768,7 +2873,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\xa5\x03\n" +
+	"firstIndex\"\xda\x03\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
@@ -2781,8 +2886,14 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
 	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocks\x120\n" +
-	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabaseB\b\n" +
-	"\x06change\"\xa9\x02\n" +
+	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabase\x123\n" +
+	"\tamendment\x182 \x01(\v2\x13.plimsoll.AmendmentH\x00R\tamendmentB\b\n" +
+	"\x06change\"a\n" +
+	"\tAmendment\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
+	"\x06undoes\x18\x03 \x01(\tR\x06undoes\x12\x18\n" +
+	"\asandbox\x18\x04 \x01(\tR\asandbox\"\xa9\x02\n" +
 	"\bDatabase\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1b\n" +
@@ -2885,7 +2996,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2904,21 +3015,22 @@ var file_entry_proto_goTypes = []any{
 	(*Loss)(nil),           // 14: plimsoll.Loss
 	(*Window)(nil),         // 15: plimsoll.Window
 	(*Control)(nil),        // 16: plimsoll.Control
-	(*Database)(nil),       // 17: plimsoll.Database
-	(*CloseAtChange)(nil),  // 18: plimsoll.CloseAtChange
-	(*BilledCell)(nil),     // 19: plimsoll.BilledCell
-	(*HostClocks)(nil),     // 20: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 21: plimsoll.WrongClock
-	(*Kept)(nil),           // 22: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 23: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 24: plimsoll.Bills
-	(*BilledWindow)(nil),   // 25: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 26: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 27: plimsoll.HeldTenant
-	(*Word)(nil),           // 28: plimsoll.Word
-	(*ReaderPosition)(nil), // 29: plimsoll.ReaderPosition
-	(*Life)(nil),           // 30: plimsoll.Life
-	(*GrantChange)(nil),    // 31: plimsoll.GrantChange
+	(*Amendment)(nil),      // 17: plimsoll.Amendment
+	(*Database)(nil),       // 18: plimsoll.Database
+	(*CloseAtChange)(nil),  // 19: plimsoll.CloseAtChange
+	(*BilledCell)(nil),     // 20: plimsoll.BilledCell
+	(*HostClocks)(nil),     // 21: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 22: plimsoll.WrongClock
+	(*Kept)(nil),           // 23: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 24: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 25: plimsoll.Bills
+	(*BilledWindow)(nil),   // 26: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 27: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 28: plimsoll.HeldTenant
+	(*Word)(nil),           // 29: plimsoll.Word
+	(*ReaderPosition)(nil), // 30: plimsoll.ReaderPosition
+	(*Life)(nil),           // 31: plimsoll.Life
+	(*GrantChange)(nil),    // 32: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	4,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2928,7 +3040,7 @@ var file_entry_proto_depIdxs = []int32{
 	15, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	14, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	12, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	31, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	32, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	7,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	6,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	15, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -2950,27 +3062,28 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 26: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	11, // 27: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
 	13, // 28: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
-	29, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	30, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	24, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	22, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	20, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	17, // 34: plimsoll.Control.database:type_name -> plimsoll.Database
-	19, // 35: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
-	18, // 36: plimsoll.Database.close_at:type_name -> plimsoll.CloseAtChange
-	21, // 37: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	23, // 38: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	10, // 39: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	11, // 40: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	28, // 41: plimsoll.Bills.word:type_name -> plimsoll.Word
-	27, // 42: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	26, // 43: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	25, // 44: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	31, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	25, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	23, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	21, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	18, // 34: plimsoll.Control.database:type_name -> plimsoll.Database
+	17, // 35: plimsoll.Control.amendment:type_name -> plimsoll.Amendment
+	20, // 36: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
+	19, // 37: plimsoll.Database.close_at:type_name -> plimsoll.CloseAtChange
+	22, // 38: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	24, // 39: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	10, // 40: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	11, // 41: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	29, // 42: plimsoll.Bills.word:type_name -> plimsoll.Word
+	28, // 43: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	27, // 44: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	26, // 45: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2979,6 +3092,7 @@ func file_entry_proto_init() {
 		return
 	}
 	file_grants_proto_init()
+	file_entry_proto_msgTypes[11].OneofWrappers = []any{}
 	file_entry_proto_msgTypes[15].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),
@@ -2989,6 +3103,7 @@ func file_entry_proto_init() {
 		(*Control_DroppedBy)(nil),
 		(*Control_Clocks)(nil),
 		(*Control_Database)(nil),
+		(*Control_Amendment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2996,7 +3111,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,14 +44,13 @@ type ReadRequest struct {
 	// request. A reader that is far behind asks several replicas for pieces at once.
 	Piece bool `protobuf:"varint,20,opt,name=piece,proto3" json:"piece,omitempty"`
 	// Batches with no time in [from, to) may be left out likewise. The stream ends once the watermark reaches to.
-	From int64 `protobuf:"fixed64,21,opt,name=from,proto3" json:"from,omitempty"`
-	To   int64 `protobuf:"fixed64,22,opt,name=to,proto3" json:"to,omitempty"`
-	// Within a frame, only each producer's events need be in order. Packed history then comes in large
-	// landings, which lack their sums and bounds.
-	Joined bool   `protobuf:"varint,23,opt,name=joined,proto3" json:"joined,omitempty"`
-	Level  uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"` // the highest that the reader understands; absent for 1
+	From  int64  `protobuf:"fixed64,21,opt,name=from,proto3" json:"from,omitempty"`
+	To    int64  `protobuf:"fixed64,22,opt,name=to,proto3" json:"to,omitempty"`
+	Level uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"` // the highest that the reader understands; absent for 1
 	// The name under which a biller registers its position. While that is registered, the stream is served before others.
-	Biller        string `protobuf:"bytes,25,opt,name=biller,proto3" json:"biller,omitempty"`
+	Biller string `protobuf:"bytes,25,opt,name=biller,proto3" json:"biller,omitempty"`
+	// The defined_to of the last frame that the reader took, if it still has the definitions of that stream.
+	DefinedTo     uint64 `protobuf:"varint,26,opt,name=defined_to,json=definedTo,proto3" json:"defined_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,13 +169,6 @@ func (x *ReadRequest) GetTo() int64 {
 	return 0
 }
 
-func (x *ReadRequest) GetJoined() bool {
-	if x != nil {
-		return x.Joined
-	}
-	return false
-}
-
 func (x *ReadRequest) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
@@ -189,6 +181,13 @@ func (x *ReadRequest) GetBiller() string {
 		return x.Biller
 	}
 	return ""
+}
+
+func (x *ReadRequest) GetDefinedTo() uint64 {
+	if x != nil {
+		return x.DefinedTo
+	}
+	return 0
 }
 
 // ReadFrame comes at least every 200 ms, with no entries if there are none. A replica that
@@ -213,8 +212,6 @@ type ReadFrame struct {
 	// The entries before this index could be sent now. A stream counts none beyond its own end.
 	EndIndex uint64 `protobuf:"varint,20,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	Early    *Early `protobuf:"bytes,21,opt,name=early,proto3" json:"early,omitempty"` // as of next_index
-	// For a joined request: what follows is packed, and is quickest to take from this replica alone.
-	Packed bool `protobuf:"varint,22,opt,name=packed,proto3" json:"packed,omitempty"`
 	// In the first frame for compare: the cell clock of this replica's oldest entry, or zero if it has none.
 	LogBegan int64 `protobuf:"fixed64,23,opt,name=log_began,json=logBegan,proto3" json:"log_began,omitempty"`
 	// The cell's level at (next_index, next_offset), at which all of the frame's events landed. Absent at level 1.
@@ -222,7 +219,17 @@ type ReadFrame struct {
 	// The replica leads a large cell, whose hosts need its link. A reader that follows the log should try another replica.
 	BusyLeader bool `protobuf:"varint,25,opt,name=busy_leader,json=busyLeader,proto3" json:"busy_leader,omitempty"`
 	// The cutoff in force at (next_index, next_offset). Absent unless it is above the watermark.
-	Cutoff        int64 `protobuf:"fixed64,26,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff int64 `protobuf:"fixed64,26,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// A stream that selects no host, tenant or sandbox has numbered blocks as they are stored. So the definitions that it has not
+	// passed come first, as entries whose landings have only a preface for their block. Other streams have only ordinary blocks.
+	Prefaces []*Logged `protobuf:"bytes,27,rep,name=prefaces,proto3" json:"prefaces,omitempty"`
+	// With this frame, the reader has been sent all the definitions that it needs from before this entry.
+	DefinedTo uint64 `protobuf:"varint,28,opt,name=defined_to,json=definedTo,proto3" json:"defined_to,omitempty"`
+	// How many amendments the replica had once it had made the frame. So that is at least those before next_index.
+	Amendments uint32 `protobuf:"varint,50,opt,name=amendments,proto3" json:"amendments,omitempty"`
+	// An Early that is too large for its frame follows it in parts, in frames of the same cursor with no entries.
+	EarlyPart     []byte `protobuf:"bytes,40,opt,name=early_part,json=earlyPart,proto3" json:"early_part,omitempty"`
+	EarlyEnds     bool   `protobuf:"varint,41,opt,name=early_ends,json=earlyEnds,proto3" json:"early_ends,omitempty"` // this part is the last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,13 +355,6 @@ func (x *ReadFrame) GetEarly() *Early {
 	return nil
 }
 
-func (x *ReadFrame) GetPacked() bool {
-	if x != nil {
-		return x.Packed
-	}
-	return false
-}
-
 func (x *ReadFrame) GetLogBegan() int64 {
 	if x != nil {
 		return x.LogBegan
@@ -381,6 +381,41 @@ func (x *ReadFrame) GetCutoff() int64 {
 		return x.Cutoff
 	}
 	return 0
+}
+
+func (x *ReadFrame) GetPrefaces() []*Logged {
+	if x != nil {
+		return x.Prefaces
+	}
+	return nil
+}
+
+func (x *ReadFrame) GetDefinedTo() uint64 {
+	if x != nil {
+		return x.DefinedTo
+	}
+	return 0
+}
+
+func (x *ReadFrame) GetAmendments() uint32 {
+	if x != nil {
+		return x.Amendments
+	}
+	return 0
+}
+
+func (x *ReadFrame) GetEarlyPart() []byte {
+	if x != nil {
+		return x.EarlyPart
+	}
+	return nil
+}
+
+func (x *ReadFrame) GetEarlyEnds() bool {
+	if x != nil {
+		return x.EarlyEnds
+	}
+	return false
 }
 
 // Early says which tenants are final in windows that are not sealed, after the entry at index.
@@ -544,7 +579,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xe4\x02\n" +
+	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xf1\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -557,10 +592,11 @@ const file_read_proto_rawDesc = "" +
 	"\x06no_ids\x18\t \x01(\bR\x05noIds\x12\x14\n" +
 	"\x05piece\x18\x14 \x01(\bR\x05piece\x12\x12\n" +
 	"\x04from\x18\x15 \x01(\x10R\x04from\x12\x0e\n" +
-	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
-	"\x06joined\x18\x17 \x01(\bR\x06joined\x12\x14\n" +
+	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x14\n" +
 	"\x05level\x18\x18 \x01(\rR\x05level\x12\x16\n" +
-	"\x06biller\x18\x19 \x01(\tR\x06biller\"\xa5\x04\n" +
+	"\x06biller\x18\x19 \x01(\tR\x06biller\x12\x1d\n" +
+	"\n" +
+	"defined_to\x18\x1a \x01(\x04R\tdefinedToJ\x04\b\x17\x10\x18\"\xbe\x05\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -578,13 +614,22 @@ const file_read_proto_rawDesc = "" +
 	" \x01(\rR\rwindowSeconds\x12\x1a\n" +
 	"\breplicas\x18\v \x03(\tR\breplicas\x12\x1b\n" +
 	"\tend_index\x18\x14 \x01(\x04R\bendIndex\x12%\n" +
-	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\x12\x16\n" +
-	"\x06packed\x18\x16 \x01(\bR\x06packed\x12\x1b\n" +
+	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\x12\x1b\n" +
 	"\tlog_began\x18\x17 \x01(\x10R\blogBegan\x12\x14\n" +
 	"\x05level\x18\x18 \x01(\rR\x05level\x12\x1f\n" +
 	"\vbusy_leader\x18\x19 \x01(\bR\n" +
 	"busyLeader\x12\x16\n" +
-	"\x06cutoff\x18\x1a \x01(\x10R\x06cutoff\"\x90\x02\n" +
+	"\x06cutoff\x18\x1a \x01(\x10R\x06cutoff\x12,\n" +
+	"\bprefaces\x18\x1b \x03(\v2\x10.plimsoll.LoggedR\bprefaces\x12\x1d\n" +
+	"\n" +
+	"defined_to\x18\x1c \x01(\x04R\tdefinedTo\x12\x1e\n" +
+	"\n" +
+	"amendments\x182 \x01(\rR\n" +
+	"amendments\x12\x1d\n" +
+	"\n" +
+	"early_part\x18( \x01(\fR\tearlyPart\x12\x1d\n" +
+	"\n" +
+	"early_ends\x18) \x01(\bR\tearlyEndsJ\x04\b\x16\x10\x17\"\x90\x02\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +
@@ -626,14 +671,15 @@ var file_read_proto_goTypes = []any{
 var file_read_proto_depIdxs = []int32{
 	3, // 0: plimsoll.ReadFrame.entries:type_name -> plimsoll.Logged
 	2, // 1: plimsoll.ReadFrame.early:type_name -> plimsoll.Early
-	4, // 2: plimsoll.Early.held_tenants:type_name -> plimsoll.Early.HeldTenantsEntry
-	5, // 3: plimsoll.Early.landed:type_name -> plimsoll.Window
-	6, // 4: plimsoll.Early.losses:type_name -> plimsoll.Loss
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: plimsoll.ReadFrame.prefaces:type_name -> plimsoll.Logged
+	4, // 3: plimsoll.Early.held_tenants:type_name -> plimsoll.Early.HeldTenantsEntry
+	5, // 4: plimsoll.Early.landed:type_name -> plimsoll.Window
+	6, // 5: plimsoll.Early.losses:type_name -> plimsoll.Loss
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_read_proto_init() }

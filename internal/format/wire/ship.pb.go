@@ -203,7 +203,8 @@ const (
 	RefusalKind_REFUSAL_UNKNOWN    RefusalKind = 0
 	RefusalKind_REFUSAL_NOT_LEADER RefusalKind = 1 // try leader if it is set, else another replica
 	// The batch did not continue the producer, broke its bound or came after it left. Connect
-	// again; the new standing shows whether the journal has forked.
+	// again; the new standing shows whether the journal has forked. Events that were numbered
+	// go in ordinary blocks next time.
 	RefusalKind_REFUSAL_RESYNC    RefusalKind = 2
 	RefusalKind_REFUSAL_DENIED    RefusalKind = 3 // wrong cell, version, certificate or journal; retrying will not help
 	RefusalKind_REFUSAL_BAD_BATCH RefusalKind = 4 // the block does not decode, or does not match its count or checksum
@@ -274,11 +275,12 @@ type Up struct {
 	// A block that the host has also sent to the leader. It comes alone, on an idle connection: one that
 	// began with idle, or whose hello was answered with REFUSAL_NOT_LEADER. An idle connection may
 	// stay silent, and takes a hello at any time, which an empty message then acknowledges.
-	Copy          []byte   `protobuf:"bytes,20,opt,name=copy,proto3" json:"copy,omitempty"`
-	Idle          bool     `protobuf:"varint,21,opt,name=idle,proto3" json:"idle,omitempty"`       // in place of the first hello
-	Listens       bool     `protobuf:"varint,22,opt,name=listens,proto3" json:"listens,omitempty"` // with idle or a hello: the host takes announcements while this connection is idle
-	Number        uint64   `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`   // from 1, for each message after the hello
-	Relayed       *Relayed `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"`  // alone, on an idle connection
+	Copy []byte `protobuf:"bytes,20,opt,name=copy,proto3" json:"copy,omitempty"`
+	Idle bool   `protobuf:"varint,21,opt,name=idle,proto3" json:"idle,omitempty"` // in place of the first hello
+	// With idle or a hello: the host takes announcements while this connection is idle. Alone on an idle connection, it has a leader announce itself again.
+	Listens       bool     `protobuf:"varint,22,opt,name=listens,proto3" json:"listens,omitempty"`
+	Number        uint64   `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`  // from 1, for each message after the hello
+	Relayed       *Relayed `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"` // alone, on an idle connection
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,7 @@ type Hello struct {
 	Recalled      []*EpochLanded `protobuf:"bytes,91,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	ForkedRuns    []uint64       `protobuf:"fixed64,92,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"` // as in Naming
 	MayInherit    bool           `protobuf:"varint,93,opt,name=may_inherit,json=mayInherit,proto3" json:"may_inherit,omitempty"`         // the journal is a copy, and waits for a welcome as heir
+	Labels        *string        `protobuf:"bytes,100,opt,name=labels,proto3,oneof" json:"labels,omitempty"`                             // a cell.Labels; absent from an adopter, which is on another machine
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +656,13 @@ func (x *Hello) GetMayInherit() bool {
 		return x.MayInherit
 	}
 	return false
+}
+
+func (x *Hello) GetLabels() string {
+	if x != nil && x.Labels != nil {
+		return *x.Labels
+	}
+	return ""
 }
 
 type JournalEpoch struct {
@@ -1201,12 +1211,14 @@ type Down struct {
 	// How many producers the cell has. A host in a crowd waits longer for answers, and spreads its attempts.
 	Hosts uint32 `protobuf:"varint,23,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// Paced messages go at multiples of so many milliseconds by the cell clock, so that one entry takes many.
-	StrideMs      uint32        `protobuf:"varint,24,opt,name=stride_ms,json=strideMs,proto3" json:"stride_ms,omitempty"`
-	Term          uint64        `protobuf:"varint,25,opt,name=term,proto3" json:"term,omitempty"`                // with each standing: the leader's Raft term
-	Announcement  *Announcement `protobuf:"bytes,26,opt,name=announcement,proto3" json:"announcement,omitempty"` // alone, on an idle connection whose host listens
-	Unheard       bool          `protobuf:"varint,27,opt,name=unheard,proto3" json:"unheard,omitempty"`          // the leader is listening, and nothing has come on this connection for a while
-	Relaying      *Relaying     `protobuf:"bytes,11,opt,name=relaying,proto3" json:"relaying,omitempty"`
-	Relayed       *Relayed      `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"` // alone, on an idle connection on which the host has sent one
+	StrideMs     uint32        `protobuf:"varint,24,opt,name=stride_ms,json=strideMs,proto3" json:"stride_ms,omitempty"`
+	Term         uint64        `protobuf:"varint,25,opt,name=term,proto3" json:"term,omitempty"`                // with each standing: the leader's Raft term
+	Announcement *Announcement `protobuf:"bytes,26,opt,name=announcement,proto3" json:"announcement,omitempty"` // alone, on an idle connection whose host listens
+	Unheard      bool          `protobuf:"varint,27,opt,name=unheard,proto3" json:"unheard,omitempty"`          // the leader is listening, and nothing has come on this connection for a while
+	// With each standing, from level 3: how long the host may number its sandboxes in one generation. If it is zero, the host numbers none.
+	GenerationMs  uint32    `protobuf:"varint,13,opt,name=generation_ms,json=generationMs,proto3" json:"generation_ms,omitempty"`
+	Relaying      *Relaying `protobuf:"bytes,11,opt,name=relaying,proto3" json:"relaying,omitempty"`
+	Relayed       *Relayed  `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"` // alone, on an idle connection on which the host has sent one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1400,13 @@ func (x *Down) GetUnheard() bool {
 	return false
 }
 
+func (x *Down) GetGenerationMs() uint32 {
+	if x != nil {
+		return x.GenerationMs
+	}
+	return 0
+}
+
 func (x *Down) GetRelaying() *Relaying {
 	if x != nil {
 		return x.Relaying
@@ -1481,7 +1500,10 @@ type Welcome struct {
 	Guesses []*WrongClock  `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"` // the first that the host has given for each clock
 	Jam     *Jam           `protobuf:"bytes,90,opt,name=jam,proto3" json:"jam,omitempty"`
 	// Every other journal that may have this one's sandboxes has left by an adoption, a retirement or a declared loss.
-	Heir          bool `protobuf:"varint,91,opt,name=heir,proto3" json:"heir,omitempty"`
+	Heir bool `protobuf:"varint,91,opt,name=heir,proto3" json:"heir,omitempty"`
+	// The length and CRC-32C of the definitions that a numbered block may continue. Both are zero if it must begin a generation.
+	DefinedBytes  uint32 `protobuf:"varint,100,opt,name=defined_bytes,json=definedBytes,proto3" json:"defined_bytes,omitempty"`
+	DefinedCrc    uint32 `protobuf:"fixed32,101,opt,name=defined_crc,json=definedCrc,proto3" json:"defined_crc,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1640,6 +1662,20 @@ func (x *Welcome) GetHeir() bool {
 		return x.Heir
 	}
 	return false
+}
+
+func (x *Welcome) GetDefinedBytes() uint32 {
+	if x != nil {
+		return x.DefinedBytes
+	}
+	return 0
+}
+
+func (x *Welcome) GetDefinedCrc() uint32 {
+	if x != nil {
+		return x.DefinedCrc
+	}
+	return 0
 }
 
 // Jam says that the store can free no room until a window seals, and that the epoch's late events keep the oldest open.
@@ -1804,6 +1840,7 @@ type Findings struct {
 	Awaited         uint32          `protobuf:"varint,32,opt,name=awaited,proto3" json:"awaited,omitempty"`                                        // if set, another journal's epoch that may have billed events yet to land again
 	AwaitsForgotten bool            `protobuf:"varint,60,opt,name=awaits_forgotten,json=awaitsForgotten,proto3" json:"awaits_forgotten,omitempty"` // so may a journal that the cell has forgotten
 	Forgotten       bool            `protobuf:"varint,61,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the bills have events of the host that neither the cell nor this journal knows
+	LacksBilled     bool            `protobuf:"varint,63,opt,name=lacks_billed,json=lacksBilled,proto3" json:"lacks_billed,omitempty"`             // the cell has stopped waiting for events that another journal of the host may have had billed
 	Copied          bool            `protobuf:"varint,70,opt,name=copied,proto3" json:"copied,omitempty"`                                          // some of those may be a copy's, as they are not known to be of an older journal
 	// The names of the epoch's last landed events, if the journal has others at those seqs.
 	LandedAs []*Span `protobuf:"bytes,62,rep,name=landed_as,json=landedAs,proto3" json:"landed_as,omitempty"`
@@ -1994,6 +2031,13 @@ func (x *Findings) GetAwaitsForgotten() bool {
 func (x *Findings) GetForgotten() bool {
 	if x != nil {
 		return x.Forgotten
+	}
+	return false
+}
+
+func (x *Findings) GetLacksBilled() bool {
+	if x != nil {
+		return x.LacksBilled
 	}
 	return false
 }
@@ -2564,7 +2608,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\x81\x05\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xa9\x05\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2588,7 +2632,9 @@ const file_ship_proto_rawDesc = "" +
 	"\vforked_runs\x18\\ \x03(\x06R\n" +
 	"forkedRuns\x12\x1f\n" +
 	"\vmay_inherit\x18] \x01(\bR\n" +
-	"mayInheritJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
+	"mayInherit\x12\x1b\n" +
+	"\x06labels\x18d \x01(\tH\x00R\x06labels\x88\x01\x01B\t\n" +
+	"\a_labelsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2639,7 +2685,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12%\n" +
 	"\x0eawaits_retries\x18\x05 \x01(\bR\rawaitsRetries\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\x85\x06\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xaa\x06\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2667,12 +2713,13 @@ const file_ship_proto_rawDesc = "" +
 	"\tstride_ms\x18\x18 \x01(\rR\bstrideMs\x12\x12\n" +
 	"\x04term\x18\x19 \x01(\x04R\x04term\x12:\n" +
 	"\fannouncement\x18\x1a \x01(\v2\x16.plimsoll.AnnouncementR\fannouncement\x12\x18\n" +
-	"\aunheard\x18\x1b \x01(\bR\aunheard\x12.\n" +
+	"\aunheard\x18\x1b \x01(\bR\aunheard\x12#\n" +
+	"\rgeneration_ms\x18\r \x01(\rR\fgenerationMs\x12.\n" +
 	"\brelaying\x18\v \x01(\v2\x12.plimsoll.RelayingR\brelaying\x12+\n" +
 	"\arelayed\x18\f \x01(\v2\x11.plimsoll.RelayedR\arelayed\";\n" +
 	"\fAnnouncement\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xda\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa0\x05\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2693,7 +2740,10 @@ const file_ship_proto_rawDesc = "" +
 	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12.\n" +
 	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1f\n" +
 	"\x03jam\x18Z \x01(\v2\r.plimsoll.JamR\x03jam\x12\x12\n" +
-	"\x04heir\x18[ \x01(\bR\x04heirJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"N\n" +
+	"\x04heir\x18[ \x01(\bR\x04heir\x12#\n" +
+	"\rdefined_bytes\x18d \x01(\rR\fdefinedBytes\x12\x1f\n" +
+	"\vdefined_crc\x18e \x01(\aR\n" +
+	"definedCrcJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"N\n" +
 	"\x03Jam\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\x10R\amovedTo\x12\x14\n" +
@@ -2702,7 +2752,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\xbf\a\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xe2\a\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2728,7 +2778,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06forked\x18\t \x01(\bR\x06forked\x12\x18\n" +
 	"\aawaited\x18  \x01(\rR\aawaited\x12)\n" +
 	"\x10awaits_forgotten\x18< \x01(\bR\x0fawaitsForgotten\x12\x1c\n" +
-	"\tforgotten\x18= \x01(\bR\tforgotten\x12\x16\n" +
+	"\tforgotten\x18= \x01(\bR\tforgotten\x12!\n" +
+	"\flacks_billed\x18? \x01(\bR\vlacksBilled\x12\x16\n" +
 	"\x06copied\x18F \x01(\bR\x06copied\x12+\n" +
 	"\tlanded_as\x18> \x03(\v2\x0e.plimsoll.SpanR\blandedAs\x12#\n" +
 	"\rhas_confirmed\x18P \x01(\bR\fhasConfirmed\x12\x1f\n" +
@@ -2917,6 +2968,7 @@ func file_ship_proto_init() {
 	file_entry_proto_init()
 	file_grants_proto_init()
 	file_relay_proto_init()
+	file_ship_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

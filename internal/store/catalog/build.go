@@ -11,10 +11,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/numbered"
-	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/volume"
 )
 
 const (
@@ -35,10 +35,11 @@ type builder struct {
 	named   bool // the names of the volume's table have been added
 	compact int  // the number of hashes at which to remove repeats
 
-	standIn *wire.Entry // of the open stride; nil until it has a live entry
-	added   map[int64]event.Tally
-	entry   entry.Entry
-	columns event.Columns
+	standIn     *wire.Entry // of the open stride; nil until it has a live entry
+	definedFrom uint64      // of that stride's first live entry
+	added       map[int64]event.Tally
+	entry       entry.Entry
+	columns     event.Columns
 }
 
 // build returns the catalog of a segment whose entries are committed. It calls rest between reads.
@@ -46,10 +47,7 @@ func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() 
 	b := &builder{window: window, compact: fewHashes, added: map[int64]event.Tally{}}
 	b.head = head{id: s.ID, first: s.First, last: s.Last, earliest: event.MaxTime}
 	for next := s.First; next <= s.Last; {
-		entries, err := pack.Join(log, next, s.Last+1, nil)
-		if entries == nil && err == nil {
-			entries, err = log.Sift(next, min(s.Last+1, next+readEntries), readBytes, b.sieve)
-		}
+		entries, err := log.Sift(next, min(s.Last+1, next+readEntries), readBytes, b.sieve)
 		if err != nil {
 			return nil, err
 		}
@@ -68,17 +66,17 @@ func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() 
 
 // sieve takes the names of a volume from its table, so that its numbered blocks need not be rebuilt.
 func (b *builder) sieve(u seglog.Unpacked, i int) (kind uint8, data []byte, err error) {
-	chunk, ok := u.(*numbered.Chunk)
+	chunk, ok := u.(*volume.Chunk)
 	if !ok {
 		return u.Entry(i)
 	}
 	if !b.named {
 		b.addNames(chunk.Table)
 	}
-	return chunk.Unnumbered(i)
+	return chunk.Outline(i)
 }
 
-func (b *builder) addNames(table *numbered.Table) {
+func (b *builder) addNames(table *volume.Table) {
 	b.named = true
 	b.hashes = slices.Grow(b.hashes, 2*table.Subjects())
 	for tenant, sandbox := range table.Names() {
@@ -115,7 +113,7 @@ func (b *builder) add(logged seglog.Entry) error {
 			if err := b.addEvents(e); err != nil {
 				return err
 			}
-			ends = b.extendStride(e) || ends
+			ends = b.extendStride(logged.Index, e) || ends
 		}
 	}
 	if ends {
@@ -130,7 +128,7 @@ func (b *builder) addEvents(e *entry.Entry) error {
 			b.addWindows(e)
 			continue
 		}
-		if err := run.DecodeBare(&b.columns); err != nil {
+		if err := b.decode(run); err != nil {
 			return err
 		}
 		b.earliest = min(b.earliest, slices.Min(b.columns.Times))
@@ -147,6 +145,23 @@ func (b *builder) addEvents(e *entry.Entry) error {
 	return nil
 }
 
+// decode leaves a run's times and shapes in b.columns. For a numbered block it leaves no shapes, and adds the names that the block defines.
+func (b *builder) decode(run entry.Run) error {
+	if !generation.Is(run.Block) {
+		return run.DecodeBare(&b.columns)
+	}
+	h, err := generation.HeadOf(run.Block)
+	if err != nil {
+		return err
+	}
+	for tenant, sandbox := range generation.Defined(run.Block) {
+		b.hashes = append(b.hashes, tenantName.hash(tenant), sandboxName.hash(sandbox))
+	}
+	b.columns.Reset()
+	b.columns.Times, err = h.Times(b.columns.Times)
+	return err
+}
+
 func (b *builder) removeRepeats() {
 	slices.Sort(b.hashes)
 	b.hashes = slices.Compact(b.hashes)
@@ -157,8 +172,9 @@ func (b *builder) removeRepeats() {
 }
 
 // extendStride adds a live entry, and reports whether the stride must end with it.
-func (b *builder) extendStride(e *entry.Entry) bool {
+func (b *builder) extendStride(index uint64, e *entry.Entry) bool {
 	if b.standIn == nil {
+		b.definedFrom = e.DefinedFrom(index)
 		b.standIn = &wire.Entry{Version: wire.EntryVersion, WatermarkBefore: e.WatermarkBefore, CutoffBefore: e.CutoffBefore, Level: wire.LevelField(e.LevelBefore())}
 	}
 	for _, w := range e.Added {
@@ -188,6 +204,7 @@ func (b *builder) endStride(last uint64) (err error) {
 			t := b.added[start]
 			b.standIn.LeftOut = append(b.standIn.LeftOut, &wire.Window{Start: start, Events: t.Events, Moved: t.Moved, Digest: uint64(t.Digest)})
 		}
+		b.standIn.Lookback = s.First - min(s.First, b.definedFrom)
 		s.Data, err = proto.Marshal(b.standIn)
 	}
 	b.strides, b.standIn = append(b.strides, s), nil

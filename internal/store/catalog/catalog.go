@@ -14,10 +14,11 @@
 // A stride is a run of entries that ends with one that has a notice or takes the watermark or the cutoff into
 // another window, or with the segment. Its stand-in is a wire.Entry with no batches: the first entry's watermark_before
 // and cutoff_before, the last one's watermark, cutoff, notices, seals and cuts, and in left_out all that they add to
-// windows. A stride with no live entry has an empty stand-in.
+// windows. Its lookback counts from the stride's first entry. A stride with no live entry has an empty stand-in.
 //
-// The blocks are a Bloom filter of hosts, tenants and sandboxes. A name is hashed with XXH3-64, seeded
-// with 1, 2 or 3 for those. The hash's top half picks a block, and bitsOf the bits in it.
+// The blocks are a Bloom filter of hosts, tenants and sandboxes. Of a numbered block it has only the tenants and
+// sandboxes that the block defines, so a search also asks the catalogs within a stride's lookback. A name is hashed with
+// XXH3-64, seeded with 1, 2 or 3 for those. The hash's top half picks a block, and bitsOf the bits in it.
 package catalog
 
 import (
@@ -172,8 +173,11 @@ func (h *head) block(file io.ReaderAt, number uint64) ([]byte, error) {
 	return block, nil
 }
 
-// mayHave is false only if no event of the segment has the name.
+// mayHave is false only if the filter lacks the name. The empty name stands for any.
 func (h *head) mayHave(file io.ReaderAt, kind nameKind, name string) (bool, error) {
+	if name == "" {
+		return true, nil
+	}
 	hash := kind.hash(name)
 	block, err := h.block(file, blockOf(hash, h.blocks))
 	if err != nil {

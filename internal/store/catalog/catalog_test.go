@@ -57,7 +57,7 @@ func TestAFrozenCatalogHasItsNamesTimesAndStrides(t *testing.T) {
 	for _, data := range [][]byte{testkit.Must(os.ReadFile(frozen)), sample()} {
 		file := bytes.NewReader(data)
 		h := testkit.Must(readHead(file))
-		matches := func(w entry.Wanted) bool { return testkit.Must(h.mayMatch(file, w)) }
+		matches := func(w entry.Wanted) bool { return testkit.Must((&Search{wanted: w}).mayMatch(h, file)) }
 		for i := range sandboxes {
 			if !matches(entry.Wanted{Host: "h1", Tenant: "Zoë", Sandbox: fmt.Sprint("sb-", i), From: 5*second + sandboxes - 1, To: 5*second + sandboxes}) {
 				t.Fatalf("sandbox %d is ruled out", i)
@@ -107,33 +107,12 @@ func TestFewSegmentsAreOpenedForANameThatTheyLack(t *testing.T) {
 	}
 }
 
-// borrow returns what a log makes of a peer's catalog, for its own segment 9.
-func borrow(data []byte) []byte {
-	x := Index{Borrow: func(seglog.Segment) []byte { return bytes.Clone(data) }}
-	return x.borrowed(seglog.Segment{First: 1, Last: 3, ID: 9})
-}
-
-func TestAPeersCatalogIsTakenOnlyIfItIsWhole(t *testing.T) {
-	data := sample()
-	file := bytes.NewReader(borrow(data))
-	if h := testkit.Must(readHead(file)); h.id != 9 || h.check(file, true) != nil || !testkit.Must(h.mayHave(file, sandboxName, "sb-7")) {
-		t.Fatalf("the catalog has become %+v", h)
-	}
-	for at := range data {
-		data[at] ^= 1
-		if borrow(data) != nil || borrow(data[:at]) != nil {
-			t.Fatalf("damage at byte %d was not noticed", at)
-		}
-		data[at] ^= 1
-	}
-}
-
 func FuzzReadHead(f *testing.F) {
 	f.Add(testkit.Must(os.ReadFile(frozen)))
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		borrow(data)
 		if h, err := readHead(bytes.NewReader(data)); err == nil {
-			_, _ = h.mayMatch(bytes.NewReader(data), entry.Wanted{Sandbox: "s"})
+			_, _ = h.mayHave(bytes.NewReader(data), sandboxName, "s")
+			h.definedFrom()
 			h.from(h.last)
 		}
 	})
@@ -149,7 +128,7 @@ func TestUsageWithNoSandboxIsFoundByItsTenant(t *testing.T) {
 	file := bytes.NewReader(testkit.Must(build(log, seglog.Segment{First: 1, Last: 1}, time.Second, func() error { return nil })))
 	h := testkit.Must(readHead(file))
 	for wanted, want := range map[entry.Wanted]bool{{Tenant: "acme"}: true, {Tenant: "zeta"}: false, {Tenant: "acme", Sandbox: "sb-1"}: false} {
-		if testkit.Must(h.mayMatch(file, wanted)) != want {
+		if testkit.Must((&Search{wanted: wanted}).mayMatch(h, file)) != want {
 			t.Errorf("%+v: want %v", wanted, want)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -15,9 +14,6 @@ const maxFlawed = 1024
 
 // Index is the catalogs of one log. It keeps none in memory. Only calls of Step must not overlap.
 type Index struct {
-	// Borrow, if set, returns what Export gives on a peer that has the same packed file, or else nil.
-	Borrow func(seglog.Segment) []byte
-
 	log    *seglog.Log
 	flawed chan uint64 // an entry of each segment
 
@@ -65,55 +61,6 @@ func (x *Index) Stride(index uint64) (s Stride, ok bool) {
 	return s, ok
 }
 
-// Skip returns the strides from lo on, and before hi, that have no wanted event. If there is none,
-// the entries before readUntil must be read. It looks at one segment.
-func (x *Index) Skip(lo, hi uint64, wanted entry.Wanted, window time.Duration) (skipped []Stride, readUntil uint64) {
-	end, ok := x.consultAt(lo, func(h *head, file io.ReaderAt) error {
-		some, err := h.mayMatch(file, wanted)
-		if err != nil {
-			return err
-		}
-		for _, s := range h.from(lo) {
-			skips := s.First >= lo && s.Last < hi && (!some || !s.mayMatch(wanted, window))
-			switch {
-			case skips && readUntil == 0:
-				skipped = append(skipped, s)
-			case skips || len(skipped) > 0:
-				return nil
-			default:
-				readUntil = s.Last + 1
-			}
-		}
-		return nil
-	})
-	if !ok {
-		return nil, end
-	}
-	return skipped, readUntil
-}
-
-// mayMatch is false only if the segment has no wanted event.
-func (h *head) mayMatch(file io.ReaderAt, wanted entry.Wanted) (bool, error) {
-	if h.earliest > h.latest || !wanted.Overlaps(h.earliest, h.latest+1) {
-		return false, nil
-	}
-	for kind, name := range [...]string{hostName: wanted.Host, tenantName: wanted.Tenant, sandboxName: wanted.Sandbox} {
-		if name == "" {
-			continue
-		}
-		if has, err := h.mayHave(file, nameKind(kind), name); !has || err != nil {
-			return has, err
-		}
-	}
-	return true, nil
-}
-
-// mayMatch is false only if the stride adds to no window of the wanted times.
-func (s Stride) mayMatch(wanted entry.Wanted, window time.Duration) bool {
-	var e entry.Entry
-	return len(s.Data) > 0 && (wanted.AllTimes() || e.Parse(s.Data) != nil || wanted.OverlapsAny(e.LeftOut, window))
-}
-
 // Step gives one segment its turn, and reports whether there was one: a new one, else one whose
 // catalog a read has missed, else the next older one. It takes only those that end by the entry
 // final, which is committed. While it reads a segment it calls rest, whose error ends the turn.
@@ -128,11 +75,7 @@ func (x *Index) Step(final uint64, window time.Duration, rest func() error) (boo
 	if x.consult(s.Segment, func(h *head, file io.ReaderAt) error { return h.check(file, s.suspect) }) {
 		return true, nil
 	}
-	var err error
-	data := x.borrowed(s.Segment)
-	if data == nil {
-		data, err = build(x.log, s.Segment, window, rest)
-	}
+	data, err := build(x.log, s.Segment, window, rest)
 	if err == nil {
 		err = x.log.SaveCatalog(s.Segment, data)
 	}

@@ -3,7 +3,7 @@
 // Wall clocks can be wrong together, so no number of them outvotes another. A time is proven once every
 // replica and every host in the minimum has agreed on it, or an operator has said so. Each machine then
 // carries it on its boot-time clock, and only that outweighs a wall clock. With no proven time, any
-// replica that differs, or that has yet to be heard, leaves the time unknown.
+// replica that differs, or that the caller still waits to hear, leaves the time unknown.
 //
 // A Keeper holds no goroutine, clock or file.
 package celltime

@@ -4,6 +4,7 @@
 // fields, and never decodes the events of a host that has only one journal. The invariants are:
 //
 //  1. A checked batch's block decodes to exactly Count events, whose running checksum goes from SumBefore to Sum.
+//     A numbered block only states that checksum. Its host has verified it, and so does each reader that takes whole events.
 //  2. The parts of a split batch follow one another and have the batch's events in order. No part's bound is above an event of a later part.
 package checked
 
@@ -17,6 +18,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
@@ -41,6 +43,8 @@ type Batch struct {
 
 	// tenants is the result of earliestByTenant. It is set only if ByGrant is.
 	tenants []byte
+	// defined is the state after a numbered block that has definitions, until Checker.Pass.
+	defined *generation.State
 }
 
 // Size is about the memory that b takes, and is at least what b adds to an entry.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,20 +14,25 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// Checker checks the batches of one producer. It is safe for concurrent use.
+// Checker checks the batches of one producer. It is safe for concurrent use, but takes numbered ones only in order.
 type Checker struct {
 	key    event.DigestKey
 	window time.Duration
+	// generation is the state after the last numbered block that has passed.
+	generation *atomic.Pointer[generation.State]
 }
 
 // NewChecker returns the checker for a producer in a cell with this length of window.
 func NewChecker(p event.Producer, window time.Duration) Checker {
-	return Checker{key: p.DigestKey(), window: window}
+	c := Checker{key: p.DigestKey(), window: window, generation: new(atomic.Pointer[generation.State])}
+	c.Resume(generation.State{})
+	return c
 }
 
 // Limits says how much of a batch may land at once. A limit of zero is no limit.
@@ -49,7 +55,11 @@ func (c Checker) Receive(sent *wire.Batch, limits Limits) (whole *Batch, parts [
 			return whole, nil, fmt.Errorf("the batch at seq %d: %w", sent.FirstSeq, err)
 		}
 	}
+	c.Pass(whole)
 	if limits.exceededBy(whole) {
+		if whole.Numbered() {
+			return whole, nil, fmt.Errorf("the batch at seq %d must land in parts: %w", sent.FirstSeq, ErrNeedsOrdinary)
+		}
 		events, span := limits.forParts(whole)
 		parts, err = c.split(sent, events, span)
 	}
@@ -57,6 +67,7 @@ func (c Checker) Receive(sent *wire.Batch, limits Limits) (whole *Batch, parts [
 }
 
 // ReceiveSmall is Receive for a caller that cannot wait. It returns nil unless the batch is small, sound and within the limits.
+// It changes nothing, so it may be given a batch out of order. Call Pass for one that is in order.
 func (c Checker) ReceiveSmall(sent *wire.Batch, limits Limits) *Batch {
 	if b := (&Batch{Batch: sent, Earliest: event.MaxTime}); c.check(b, smallStreamBytes) == nil && !limits.exceededBy(b) {
 		return b
@@ -96,6 +107,7 @@ type scratch struct {
 	earliest []event.Time
 	tenants  []byte
 	prints   []event.Fingerprint
+	rows     generation.Rows
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -129,31 +141,47 @@ func (c Checker) check(b *Batch, mostStreamBytes int) (err error) {
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	if b.Weight, err = block.ViewSmall(b.Block, &s.view, mostStreamBytes); err != nil {
+	var events *event.Columns
+	if b.Numbered() {
+		events, err = c.readNumbered(b, s)
+	} else {
+		events, err = readOrdinary(b, s, mostStreamBytes)
+	}
+	if err != nil {
 		return err
 	}
-	if s.view.Len() != int(b.Count) {
-		return fmt.Errorf("it claims %d events and has %d", b.Count, s.view.Len())
+	if events.Len() != int(b.Count) {
+		return fmt.Errorf("it claims %d events and has %d", b.Count, events.Len())
 	}
 	first := event.Seq(b.FirstSeq)
 	if _, err := clue.Parse(b.Clues, first, int(b.Count)); err != nil {
 		return err
 	}
-	s.prints = s.view.Fingerprints(s.prints[:0])
-	if event.Sum(b.SumBefore).After(first, s.prints) != event.Sum(b.Sum) {
-		return errors.New("its events do not match its checksum")
-	}
 	if len(b.CopiedTo) > 0 {
 		b.Digest = fanout.Of(b.Block).Digest
 	}
-	b.Earliest = slices.Min(s.view.Times)
-	if b.ByGrant {
-		b.tenants = s.earliestByTenant()
-	}
-	for start, tally := range s.view.Tallies(c.key, first, c.window) {
+	b.Earliest = slices.Min(events.Times)
+	for start, tally := range events.Tallies(c.key, first, c.window) {
 		b.Windows = ledger.Merge(b.Windows, ledger.Window{Start: start, Tally: tally})
 	}
 	return nil
+}
+
+var errChecksum = errors.New("its events do not match its checksum")
+
+// readOrdinary decodes an ordinary block, and checks its running checksum.
+func readOrdinary(b *Batch, s *scratch, mostStreamBytes int) (events *event.Columns, err error) {
+	if b.Weight, err = block.ViewSmall(b.Block, &s.view, mostStreamBytes); err != nil {
+		return nil, err
+	}
+	s.prints = s.view.Fingerprints(s.prints[:0])
+	if event.Sum(b.SumBefore).After(event.Seq(b.FirstSeq), s.prints) != event.Sum(b.Sum) {
+		return nil, errChecksum
+	}
+	if b.ByGrant {
+		b.tenants = s.earliestByTenant()
+	}
+	return &s.view.Columns, nil
 }
 
 // split cuts a checked batch into parts, each with the bound that holds after that part. A part has at most the given number of

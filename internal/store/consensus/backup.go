@@ -6,7 +6,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/record"
-	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 // Backup captures the applied state of a replica that serves. The function that it returns adds
@@ -28,6 +27,6 @@ func (c *Core) Backup() func(b *backup.Checkpoint) {
 }
 
 // Restore makes cfg.Dir the directory of a survivor, from which Recover can start a new life. See datadir.Restore.
-func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error], pack func(*seglog.Log) (bool, error)) error {
-	return datadir.Restore(cfg.dirOptions(), newID(cfg.Rand), b, stretches, pack)
+func Restore(cfg Config, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error]) error {
+	return datadir.Restore(cfg.dirOptions(), newID(cfg.Rand), b, stretches)
 }

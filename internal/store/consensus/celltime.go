@@ -16,19 +16,30 @@ const (
 	readingLasts = 10 * time.Second
 	// The kept time is stored again once it has moved this far.
 	storeClockAfter = 200 * time.Millisecond
+	// After every machine has rebooted, the replicas wait for one that is missing until none has newly been heard for bootsWithin.
+	// They go on without it only if they are leastClocks, which is all that a cell of three ever has.
+	bootsWithin, leastClocks = 30 * time.Second, 3
 )
 
 // clocks is this replica's part in the cell clock.
 type clocks struct {
 	keeper  celltime.Keeper
 	heard   map[uint64]heardClocks // by the replica's id
-	stored  *celltime.Kept
+	stored  datadir.Clock
 	storing bool
+
+	// Until a time is kept, walls has the last wall clock of each replica that has been heard, however long ago.
+	// arrivedAt is when the last of them was first heard.
+	walls     map[uint64]clock.Offset
+	arrivedAt time.Duration
+	// wasDisputed says that clocksDisputed was true when an earlier process of this boot ended.
+	wasDisputed bool
 }
 
 type heardClocks struct {
 	celltime.Reading
-	at time.Duration
+	at       time.Duration
+	disputed bool // as its clocksDisputed said
 }
 
 func (c *Core) cellClock() event.Time { return c.clocks.keeper.Verdict().Offset.At(c.now.Boot) }
@@ -45,7 +56,13 @@ func (c *Core) hearClocks(p *peer) {
 	if p.Kept != nil {
 		r.Kept = &celltime.Kept{Offset: clock.OffsetOf(p.Kept.Offset.At(p.Sent), p.at), Proven: p.Kept.Proven}
 	}
-	c.clocks.heard[p.id] = heardClocks{r, p.at}
+	c.clocks.heard[p.id] = heardClocks{r, p.at, p.Disputed}
+	if c.KeptTime() == nil {
+		if _, known := c.clocks.walls[p.id]; !known {
+			c.clocks.arrivedAt = p.at
+		}
+		c.clocks.walls[p.id] = r.Wall
+	}
 	c.judgeClocks()
 }
 
@@ -81,27 +98,80 @@ func (c *Core) judgeClocks() {
 	if c.KeptTime() == nil && len(c.roster.Members) > 1 {
 		replicas = max(replicas, len(c.roster.Members)+len(c.roster.Invited))
 	}
+	if c.mayForgoMissingClocks() {
+		replicas = len(others) + 1
+	}
 	c.clocks.keeper.Judge(others, replicas, c.now)
+}
+
+// clocksDisputed reports whether no time is kept, and some replica's wall clock differed from this one's when it was last heard.
+// That replica may be the only one that is right, so its silence ends nothing.
+func (c *Core) clocksDisputed() bool {
+	if c.KeptTime() != nil {
+		return false
+	}
+	for _, wall := range c.clocks.walls {
+		if !wall.Within(celltime.Tolerance, c.now.WallOffset()) {
+			return true
+		}
+	}
+	return c.clocks.wasDisputed
+}
+
+// mayForgoMissingClocks reports whether the replicas that are heard, none of which has kept a time, may stand for the whole cell.
+func (c *Core) mayForgoMissingClocks() bool {
+	heard := c.clocks.heard
+	if c.KeptTime() != nil || len(heard)+1 < leastClocks || c.now.Boot-c.clocks.arrivedAt < bootsWithin || c.clocksDisputed() {
+		return false
+	}
+	for _, h := range heard {
+		if h.disputed || h.Kept != nil {
+			return false
+		}
+	}
+	lead := 0 // of the voters that are heard over those that are not
+	for _, m := range c.roster.Members {
+		switch _, here := heard[m.ID]; {
+		case !c.roster.Votes(m.ID):
+		case here || m.ID == c.state.ID:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
 }
 
 // loadClock goes on without a file that is damaged or missing, as after a reboot.
 func (c *Core) loadClock() error {
-	c.clocks.heard = map[uint64]heardClocks{}
+	c.clocks.heard, c.clocks.walls = map[uint64]heardClocks{}, map[uint64]clock.Offset{}
 	stored, err := c.dir.ReadClock()
-	if stored != nil && stored.BootID == c.cfg.BootID {
+	switch {
+	case stored == nil:
+	case stored.BootID == c.cfg.BootID && stored.DisputedIn == "":
 		c.clocks.keeper.Restore(stored.Kept)
-		c.clocks.stored = &stored.Kept
+		c.clocks.stored = *stored
+	case stored.DisputedIn != "" && stored.DisputedIn == c.cfg.BootID:
+		c.clocks.wasDisputed, c.clocks.stored = true, *stored
 	}
 	return err
 }
 
 // storeClock ignores a failure: the peers hold the time too.
 func (c *Core) storeClock() {
-	kept, stored := c.clocks.keeper.Kept(), c.clocks.stored
-	if kept == nil || c.clocks.storing || stored != nil && stored.Proven == kept.Proven && stored.Offset.Within(storeClockAfter, kept.Offset) {
+	var present datadir.Clock
+	if kept := c.KeptTime(); kept != nil {
+		present.BootID, present.Kept = c.cfg.BootID, *kept
+	} else if c.clocksDisputed() {
+		present.DisputedIn = c.cfg.BootID
+	}
+	stored := c.clocks.stored
+	if stored.Offset.Within(storeClockAfter, present.Offset) {
+		stored.Offset = present.Offset
+	}
+	if c.clocks.storing || stored == present {
 		return
 	}
-	c.clocks.stored, c.clocks.storing = kept, true
-	store := datadir.Clock{BootID: c.cfg.BootID, Kept: *kept}
-	c.start(func() error { return c.dir.WriteClock(store) }, func(error) { c.clocks.storing = false })
+	c.clocks.stored, c.clocks.storing = present, true
+	c.start(func() error { return c.dir.WriteClock(present) }, func(error) { c.clocks.storing = false })
 }

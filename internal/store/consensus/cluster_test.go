@@ -22,7 +22,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
 	"github.com/larchpoint/plimsoll/internal/store/peermsg"
-	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -53,10 +52,7 @@ type cluster struct {
 	earlyBytes   int
 	entryPadding int    // bytes in each proposal
 	bulkRate     int    // the bytes a second that reach each node in bulk messages, in order; zero for no limit
-	packs        bool   // each replica packs what it has applied
-	binds        bool   // and they pack into volumes
 	pinned       uint64 // by every entry, if it is not zero
-	parcels      int    // packed segments that were sent whole
 	segmentBytes int64
 	swapAfter    time.Duration
 	broken       func(format string, args ...any)
@@ -238,7 +234,7 @@ func (n *node) start() {
 		}}))
 	}
 	core, err := Open(Config{
-		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain, OpenTable: openPlainTable},
+		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes},
 		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes, MaxBytes: n.maxBytes,
 		SwapAfter: n.c.swapAfter, Hosts: func() int64 { return n.connected }, Pulse: n.c.pulse,
 	}, n, n.clock())
@@ -252,9 +248,6 @@ func (n *node) start() {
 	tick = func(now clock.Now) {
 		core.Tick(now)
 		n.reportTraffic(now)
-		if n.c.packs {
-			n.packOne()
-		}
 		n.input(TickEvery+n.c.upTo(time.Millisecond), tick)
 	}
 	n.input(n.c.upTo(TickEvery), tick)
@@ -298,9 +291,6 @@ func (n *node) work() {
 	for _, m := range work.Messages {
 		if r := m.Raft; r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == n.state.Term && r.GetIndex() > n.durable {
 			c.broken("%s acknowledged entry %d, and has synced %d", n.addr, r.GetIndex(), n.durable)
-		}
-		if m.Kind == record.Parcel && m.Part.Packed != nil {
-			c.parcels++
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']
 		n.countTraffic(to, len(frame))

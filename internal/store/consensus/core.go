@@ -113,7 +113,7 @@ type Core struct {
 	// gate is nil once the disk is known to be current. Until then the replica takes no part in Raft.
 	gate *gate
 
-	// raft is nil while the replica is blank, lacks a checkpoint, fetches packed segments or is starting over.
+	// raft is nil while the replica is blank, lacks a checkpoint or is starting over.
 	raft    *raft.RawNode
 	storage *storage
 	// change is not nil while the replica is starting over. It is disk work that must be done, with no job running, before Raft starts again.
@@ -137,9 +137,6 @@ type Core struct {
 	newest   raftlog.Recent
 	copying  copying
 
-	// fetch is the copying of packed segments from a leader. No new fetch begins before fetchTimer.
-	fetch      fetch
-	fetchTimer chore.Timer
 	// outOfBudget is true if the last append was refused in order to keep to Config.MaxBytes.
 	outOfBudget bool
 
@@ -251,10 +248,6 @@ func (c *Core) Step(m *peermsg.Message, now clock.Now) {
 		c.sendEntries(m.From, m.Span)
 	case record.Entries:
 		c.upkeep.Damage.Repair(m.Entries)
-	case record.WantParcel:
-		c.sendParcel(m.From, m.Part)
-	case record.Parcel:
-		c.receiveParcel(m.Part)
 	}
 }
 
@@ -281,7 +274,6 @@ func (c *Core) Tick(now clock.Now) {
 	c.tendSpares()
 	c.probeLinks()
 	c.drain()
-	c.tickFetch()
 	if c.helloTimer.Due(now, helloEvery) {
 		c.greetAll()
 	}
@@ -330,7 +322,7 @@ func (c *Core) fail(err error) {
 func (c *Core) restart(change func() error) {
 	c.drain()
 	c.raft, c.change, c.queued = nil, change, write{}
-	c.settled, c.fetch, c.outOfBudget = false, fetch{}, false
+	c.settled, c.outOfBudget = false, false
 	c.observe(&raft.SoftState{})
 }
 
@@ -381,9 +373,6 @@ func (c *Core) startRaft() error {
 		return err
 	}
 	cp, err := c.dir.LoadCheckpoint()
-	if cp == nil || cp.At.Index < c.fetch.through {
-		c.fetch = fetch{}
-	}
 	switch {
 	case err != nil:
 		return err
@@ -408,17 +397,9 @@ func (c *Core) startRaft() error {
 	} else if c.holds(cp.Base) { // the peer that sent it has nothing earlier, so damage there could never be repaired
 		c.applied = datadir.Later(base, cp.Base)
 	}
-	_, packed := c.dir.Log.NewestPacked()
-	if c.applied.Index < packed && packed < cp.At.Index {
-		c.applied = c.dir.At(packed) // the App has no use for them, and they are slow to read
-	}
-	c.commit = max(c.applied.Index, c.provenCommit(), packed)
+	c.commit = max(c.applied.Index, c.provenCommit())
 	if c.holds(c.told) {
 		c.commit = max(c.commit, c.told.Index)
-	}
-	if c.fetch.stage == fetchingParcels {
-		c.fetch.heardAt = c.now.Boot
-		return nil
 	}
 	// A pass over a long log takes days, so starts that all began at its oldest entry might never finish one.
 	c.upkeep.Damage.ScrubFrom = base.Index + c.run%(c.last.Index-base.Index+1)

@@ -5,7 +5,6 @@
 //	record       the framing of those files and of messages
 //	peermsg      the messages between replicas
 //	raftlog      runs of entries in memory, and their encoding
-//	parcels      the pieces in which a replica copies a peer's log
 //	restartgate  the rule of the restart gate
 //	upkeep       checkpoints, retention, repair, and the states to which a recovery can go back
 //	givenup      the committed entries that a recovery cuts off

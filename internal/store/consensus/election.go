@@ -159,8 +159,7 @@ func (c *Core) onRaft(in *peermsg.Message) {
 			return
 		}
 	case pb.MsgApp:
-		c.trimForFetch(m, in.From)
-		if c.congested() || len(m.Entries) > 0 && (c.awaitsFetch(in.From) || c.refusesForBudget(raftlog.DataBytes(m.Entries))) {
+		if c.congested() || len(m.Entries) > 0 && c.refusesForBudget(raftlog.DataBytes(m.Entries)) {
 			return
 		}
 	case pb.MsgReadIndex:

@@ -179,3 +179,14 @@ func (c *Core) benched() bool { return c.now.Boot < c.benchedTill && c.majorityW
 func (c *Core) wantsLead() bool {
 	return c.givenUp.Keeping() && max(c.waited(), c.writeTime()) <= slowWrite && c.upkeep.Space() >= upkeep.LowSpace && !c.upkeep.Short(c.upkeep.Space())
 }
+
+// majorityWithout reports whether most voters are up, could lead and can write, not counting this replica.
+func (c *Core) majorityWithout() bool {
+	up := 0
+	for _, id := range c.roster.OtherVoters(c.state.ID) {
+		if m, _ := c.roster.ByID(id); c.heard(m).able() {
+			up++
+		}
+	}
+	return up > len(c.roster.Voters)/2
+}

@@ -157,7 +157,7 @@ func (c *Core) stillAdding(addr string) error {
 	return cell.Errorf(cell.Unavailable, "waiting for an empty replica at %s", addr)
 }
 
-// copiedBy is the last entry that a learner has. Raft does not know of the packed segments that it is fetching.
+// copiedBy is the last entry that a learner has.
 func (c *Core) copiedBy(learner datadir.Member) uint64 {
 	if p := c.heard(learner); p != nil {
 		return p.Last.Index

@@ -63,7 +63,7 @@ func (c *Core) greetAll() {
 
 func (c *Core) greet(addr string, reply bool) {
 	h := &peermsg.Hello{
-		To: addr, Level: c.cfg.Level, Kept: c.clocks.keeper.Kept(),
+		To: addr, Level: c.cfg.Level, Kept: c.clocks.keeper.Kept(), Disputed: c.clocksDisputed(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.upkeep.Space(),
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.upkeep.Base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(), Replaying: c.replayingMembers(),
@@ -84,7 +84,6 @@ func (c *Core) greet(addr string, reply bool) {
 	}
 	if c.isLeader {
 		h.Leader, h.WantsProbes = true, c.links.wantsProbes
-		h.Packed.From, h.Packed.To = c.dir.Log.NewestPacked()
 		if c.leading {
 			h.Commit = c.commit
 		}
@@ -181,9 +180,6 @@ func (c *Core) heed(addr string, p *peer) {
 	if _, ok := c.roster.ByID(p.id); ok && c.leader == 0 {
 		c.raiseTerm(p.SavedTerm) // a fence drops requests for votes, so no refusal would tell of this term
 	}
-	if c.fetch.stage == fetchingParcels {
-		return
-	}
 	c.hearGivingWay(p)
 	if c.raft == nil {
 		c.wantCheckpoint(addr)
@@ -202,7 +198,6 @@ func (c *Core) heedLeader(addr string, p *peer) {
 		c.settleAt = p.Commit
 		c.settle()
 	}
-	c.considerFetch(addr, p)
 	unrepairable := slices.ContainsFunc(c.upkeep.Damage.Spans(), func(d upkeep.Span) bool { return d.To > c.applied.Index && d.From <= p.Base.Index })
 	switch {
 	case !c.holds(p.Base) && (c.last.Index < p.Base.Index || c.durable >= p.Base.Index), unrepairable:
@@ -221,17 +216,6 @@ func (c *Core) roundTrip() (least time.Duration) {
 		}
 	}
 	return least
-}
-
-// shared is the last entry that every peer had when it was last heard.
-func (c *Core) shared() uint64 {
-	index := c.last.Index
-	for _, m := range c.roster.Members {
-		if p := c.peers[m.Addr]; p != nil {
-			index = min(index, p.Last.Index)
-		}
-	}
-	return index
 }
 
 // majorityUp reports whether most voters are up and could lead.

@@ -167,7 +167,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 	stranded := rewinds && c.alone() // it leads, and no reader or copy can get past its damage
 	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage() && !stranded && !c.yields()
 	switch {
-	case c.change != nil, c.fetch.stage == fetchingParcels:
+	case c.change != nil:
 		return c.busy()
 	case c.blank():
 		return cell.Errorf(cell.Conflict, "%s is empty: name the replica whose disk survived", c.cfg.Addr)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -19,6 +20,8 @@ import (
 func (n *node) Confirmed() bool { return !n.unconfirmedLife }
 
 func (n *node) Confirms(data []byte) bool { return binary.BigEndian.Uint64(data) == n.confirmedAt }
+
+func (*node) DefinedFrom(index uint64) uint64 { return index }
 
 // GiveUp saves each entry's first index as a part.
 func (n *node) GiveUp([]byte) func(iter.Seq[CutEntry], func([]byte) bool) []byte {
@@ -78,28 +81,23 @@ func (n *node) startsLife(begin func(event.Time) error) uint64 {
 func TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore(t *testing.T) {
 	testkit.Slow(t)
 	for name, s := range map[string]struct {
-		packs, wiped bool
-		retain       uint64
-		away         time.Duration
+		wiped  bool
+		retain uint64
+		away   time.Duration
 	}{
-		"packed segments":                 {packs: true, away: 5 * time.Second},
-		"packed segments, with retention": {packs: true, retain: 600, away: 10 * time.Second},
-		"behind the leader's log":         {retain: 50, away: 15 * time.Second},
-		"an empty disk":                   {wiped: true, retain: 50, away: 15 * time.Second},
+		"behind the leader's log": {retain: 50, away: 15 * time.Second},
+		"an empty disk":           {wiped: true, retain: 50, away: 15 * time.Second},
 	} {
 		for _, reboots := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				c := newCluster(t, 1, 3)
-				c.packs, c.retain = s.packs, s.retain
+				c.retain = s.retain
 				c.runFor(20 * time.Second)
 				leader, survivor, b := c.roles()
-				c.idle = true // it takes packed segments only if it knows all its log to be committed
+				c.idle = true
 				c.runFor(6 * time.Second)
 				c.idle = false
 				least := survivor.upkeep.Checkpoints.Index()
-				if s.packs {
-					least = survivor.applied.Index
-				}
 				if survivor.reboot(); s.wiped {
 					survivor.wipe()
 					least = 0
@@ -152,10 +150,14 @@ func TestP1AnEmptiedReplicaIsNoSurvivorUntilItHasCopiedTheLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 3)
-			c.packs = true
 			c.runFor(20 * time.Second)
 			leader, n, other := c.roles()
 			had := c.committed()
+			c.alters = func(m *peermsg.Message) { // so that the log does not come in one message
+				if m.Raft != nil {
+					m.Raft.Entries = m.Raft.Entries[:min(len(m.Raft.Entries), 100)]
+				}
+			}
 			n.wipe()
 			n.start()
 			n.diskDelay = 10 * time.Millisecond // so that the copy takes a while

@@ -93,7 +93,7 @@ func (c *Core) receiveCheckpoint(part *datadir.Checkpoint) {
 	if cp == nil {
 		return
 	}
-	if c.fetch.heardAt = c.now.Boot; whole {
+	if whole {
 		c.install(cp)
 	} else {
 		c.wantTimer = chore.After(c.now, wantEvery)
@@ -103,9 +103,8 @@ func (c *Core) receiveCheckpoint(part *datadir.Checkpoint) {
 // install starts over from a peer's checkpoint. The log stays if it reaches the peer's; otherwise
 // nothing in it can count towards a commit, and it is emptied to continue from there.
 func (c *Core) install(cp *datadir.Checkpoint) {
-	next := c.fetchAfter(cp)
-	needed := c.raft == nil || !c.holds(cp.Base) || c.blockedByDamage() || next.stage == fetchingParcels
-	if c.isLeader || !needed || c.fetch.stage == fetchingParcels {
+	needed := c.raft == nil || !c.holds(cp.Base) || c.blockedByDamage()
+	if c.isLeader || !needed {
 		return
 	}
 	if cp.At.Index < max(c.dir.Log.FirstIndex()-1, c.applied.Index) {
@@ -129,7 +128,6 @@ func (c *Core) install(cp *datadir.Checkpoint) {
 		}
 		return err
 	})
-	c.fetch = next
 }
 
 func (c *Core) sendAnchor(addr string, want upkeep.Span) {
@@ -170,4 +168,14 @@ func (c *Core) sendEntries(addr string, want upkeep.Span) {
 			c.send(addr, &peermsg.Message{Kind: record.Entries, Entries: entries})
 		}
 	})
+}
+
+// refusesForBudget reports whether a replica that has no vote yet lacks room for more entries. A voter
+// takes them all, since the leader keeps to what a majority can store, and needs commits to free space.
+func (c *Core) refusesForBudget(bytes int) bool {
+	if c.writing != nil {
+		bytes += c.writing.bytes
+	}
+	c.outOfBudget = !c.roster.Votes(c.state.ID) && c.cfg.MaxBytes > 0 && c.dir.Log.Bytes()+int64(bytes+c.queued.bytes) > c.cfg.MaxBytes
+	return c.outOfBudget
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -33,7 +32,7 @@ func TestP3AReplicaThatCannotReadAFileExitsAndLosesNothing(t *testing.T) {
 			n.disk.SetHook(failReadsOf(name))
 			n.run.SetHook(failReadsOf(name))
 			core, err := Open(Config{
-				Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: "0", Segments: seglog.Options{Unpack: unpackPlain},
+				Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: "0",
 				FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler),
 			}, n, n.clock())
 			if err == nil {

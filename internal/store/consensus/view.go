@@ -19,7 +19,6 @@ type View struct {
 	Identity  Identity
 	CellClock event.Time
 	Stored    uint64 // the last applied entry that is synced here
-	Shared    uint64 // the last entry that every replica is known to have
 	// ReadableFrom, if above the log's first entry, is where the log begins for readers.
 	ReadableFrom uint64
 	Space        int64 // bytes that this replica can still store
@@ -32,7 +31,7 @@ type View struct {
 // View describes the replica as of the last input.
 func (c *Core) View() View {
 	id := c.state.Charter.Identity
-	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.upkeep.Space(), CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
+	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Space: c.upkeep.Space(), CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
 		Cell: id.Name, CellID: id.Cell, Life: id.Life, WindowSeconds: int64(id.Window / time.Second),
 		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.Addrs(), Removed: c.roster.Removed,
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.dir.Log.Bytes(), Detail: c.obstacle(),
@@ -102,8 +101,6 @@ func (c *Core) obstacle() string {
 	case c.gate != nil:
 		return fmt.Sprintf("its disk may be old, so it waits to hear from the other replicas (%s); if they cannot return and this disk was never restored or rolled back, run `%s`",
 			c.awaited(), c.vouchCommand())
-	case c.fetch.stage == fetchingParcels:
-		return fmt.Sprintf("it is catching up with the log, at entry %d of at least %d", c.last.Index, c.restored.Index)
 	case c.outOfBudget:
 		return fmt.Sprintf("its copy of the log has reached its --max-bytes of %d at entry %d; raise that, or wait for retention", c.cfg.MaxBytes, c.last.Index)
 	case c.raft == nil:

@@ -14,6 +14,8 @@ const clockFile = "clock"
 type Clock struct {
 	BootID string `json:"boot_id"`
 	celltime.Kept
+	// DisputedIn stands in place of the rest. It names a boot in which no time is kept, and the replicas' clocks have differed.
+	DisputedIn string `json:"disputed_in,omitempty"`
 }
 
 // ReadClock returns nil if the file is damaged or missing.

@@ -26,10 +26,10 @@ const (
 )
 
 // Restore makes a directory that of a survivor with the given id, from which a recovery can start a new life. The stretches come
-// in order and end at the checkpoint. The log begins after the last gap between stretches. When space is short, Restore calls
-// pack until that returns false, and then gives up the oldest entries.
+// in order and end at the checkpoint. The log begins after the last gap between stretches. When space is short, Restore
+// gives up the oldest entries.
 // The state is saved last, so a directory that was left half made is that of an empty replica.
-func Restore(cfg Options, id uint64, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error], pack func(*seglog.Log) (bool, error)) (err error) {
+func Restore(cfg Options, id uint64, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error]) (err error) {
 	restored := State{ID: id, Joined: NeverJoined}
 	cp, err := DecodeCheckpoint(b.State)
 	if err = errors.Join(err, json.Unmarshal(b.Charter, &restored.Charter)); err != nil {
@@ -51,7 +51,7 @@ func Restore(cfg Options, id uint64, b *backup.Checkpoint, stretches iter.Seq2[*
 	if err := f.Erase(); err != nil {
 		return err
 	}
-	r := &restorer{Dir: f, of: b, pack: pack}
+	r := &restorer{Dir: f, of: b}
 	for s, err := range stretches {
 		if err == nil {
 			err = r.appendStretch(s)
@@ -117,7 +117,6 @@ func checkUnused(cfg Options) error {
 type restorer struct {
 	*Dir
 	of      *backup.Checkpoint
-	pack    func(*seglog.Log) (bool, error)
 	dropped bool
 }
 
@@ -173,11 +172,6 @@ func (r *restorer) makeRoom(bytes int64, keep uint64) error {
 			return err
 		}
 		if err := r.Log.Sync(); err != nil {
-			return err
-		}
-		if more, err := r.pack(r.Log); more && err == nil {
-			continue
-		} else if err != nil && !IsFull(err) {
 			return err
 		}
 		oldest := r.Log.Segments()[0]

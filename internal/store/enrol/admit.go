@@ -271,9 +271,9 @@ func (a *admission) rename(c *claim, n *wire.Naming) {
 	p := c.producer
 	tail := c.table.From(p.Seq)
 	n.Droppable = a.offer(c).Terms(a.draft, p.Seq)
-	n.ForkedRuns = a.forkedRuns()
+	n.ForkedRuns, n.Labels = a.forkedRuns(), a.newLabels(p.Labels)
 	sameNames := slices.Equal(tail, p.Runs.From(p.Seq)) && (len(n.ForkedRuns) == 0 || slices.Equal(n.ForkedRuns, p.ForkedRuns))
-	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && sameNames && a.hello.MaxSkewMs <= p.MaxSkewMS {
+	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && sameNames && n.Labels == nil && a.hello.MaxSkewMs <= p.MaxSkewMS {
 		return
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
@@ -287,6 +287,14 @@ func (a *admission) forkedRuns() []uint64 {
 		return nil
 	}
 	return a.hello.ForkedRuns
+}
+
+// newLabels returns the hello's labels if the ledger is to keep them in place of those that it has, or nil.
+func (a *admission) newLabels(had cell.Labels) *string {
+	if a.draft.Head.Level() < cell.ThirdLevel || cell.Labels(a.hello.GetLabels()) == had {
+		return nil
+	}
+	return a.hello.Labels
 }
 
 // reach is the last event that a journal may land under an epoch which it does not own.
@@ -314,6 +322,7 @@ func (a *admission) seat(c *claim, role wire.Role) {
 	s.Findings.Awaited = uint32(a.awaited(s.Owing))
 	s.Findings.Forgotten, s.Findings.Copied = len(forgotten) > 0, a.mayBeACopys(forgotten)
 	s.Findings.AwaitsForgotten = a.awaitsForgotten(s.Findings.Forgotten)
+	s.Findings.LacksBilled = a.lacksBilled() || a.awaitsBills() && !s.Findings.AwaitsForgotten
 	a.seated = s
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
@@ -36,7 +37,8 @@ func (a *admission) billsAreFinal() bool {
 }
 
 // awaitsForgotten reports whether this journal must wait for a journal of which the cell has no epoch. The confirmation of a recovery
-// says that no such journal is left. Until the bills can prove that one exists, the only sign is a gap in the host's epoch numbers.
+// says that no such journal is left, and only the bills can prove that one exists. Until they are final, a gap in the host's epoch
+// numbers counts as a sign of one. Until they are given, every journal waits but an adopted one, whose operator would confirm only afterwards.
 func (a *admission) awaitsForgotten(proven bool) bool {
 	if !a.draft.Head.Unconfirmed() {
 		return false
@@ -47,7 +49,45 @@ func (a *admission) awaitsForgotten(proven bool) bool {
 			known++
 		}
 	}
-	return proven || known < own && !a.billsAreFinal()
+	return proven || known < own && !a.billsAreFinal() || a.awaitsBills() && !a.hello.Fence
+}
+
+func (a *admission) awaitsBills() bool {
+	return a.draft.Head.Unconfirmed() && a.draft.Head.Bills().Before == event.Unset
+}
+
+// lacksBilled reports whether the cell has stopped waiting for events that another journal of the host may have had billed in an
+// earlier life. Their ids are then gone for good, so this journal cannot tell a retry of such an event from a new event.
+func (a *admission) lacksBilled() bool {
+	if !a.draft.Cell.Recovered() {
+		return false
+	}
+	head, claims := a.draft.Head, append(slices.Clone(a.earlier), a.present)
+	bills, lacked := head.Bills(), runs.Set{}
+	for _, p := range head.Epochs(a.hello.Host) {
+		if !p.Left() || p.Bound >= a.draft.Cell.Published.Window(a.draft.Cell.Window) {
+			continue
+		}
+		if bills.Before == event.Unset && p.State != wire.State_STATE_RETIRED && !slices.ContainsFunc(claims, func(c *claim) bool { return p.Is(c.producer) }) {
+			return true
+		}
+		lacked.AddAll(p.Owes)
+		lacked.AddAll(p.Runs.Names(runs.Between(p.Seq, runs.End)))
+	}
+	for run, r := range bills.Runs {
+		if r.Host == a.hello.Host && !head.Unconfirmed() {
+			lacked.Add(run, bills.Of(run))
+		}
+	}
+	for _, c := range claims {
+		lacked = lacked.Without(c.table.Names(c.saved()))
+	}
+	for run, numbers := range lacked.Without(a.landed) {
+		if len(numbers.Within(bills.Of(run))) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // billedForgotten returns the host's billed events that neither this journal nor any other known journal can have saved. Either

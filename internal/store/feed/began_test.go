@@ -12,20 +12,15 @@ import (
 )
 
 func TestAComparingReaderIsToldWhenTheLogBegins(t *testing.T) {
-	for _, packThrough := range []uint64{0, 200} {
-		log := feedtest.NewLog(1, 0)
-		for i := range int64(200) {
-			log.Add(&wire.Entry{CellClock: 1000 + i})
-		}
-		history := log.Store(t, memdisk.New(1), 2<<10, packThrough)
-		if s, _ := history.Log.Holder(11); s.Packed != (packThrough > 0) {
-			t.Fatalf("the entry is in %+v", s)
-		}
-		r := log.Serve(t, 1, link.Options{})[0]
-		r.Dropped.Store(10)
-		_, opening, err := feed.Open(t.Context(), r, &wire.ReadRequest{Host: "h", Compare: true, Cursor: feedtest.Cursor(100).String()})
-		if testkit.Check(t, err); opening.LogBegan != 1010 {
-			t.Errorf("packed through %d, it began at %d", packThrough, opening.LogBegan)
-		}
+	log := feedtest.NewLog(1, 0)
+	for i := range int64(200) {
+		log.Add(&wire.Entry{CellClock: 1000 + i})
+	}
+	log.Store(t, memdisk.New(1), 2<<10)
+	r := log.Serve(t, 1, link.Options{})[0]
+	r.Dropped.Store(10)
+	_, opening, err := feed.Open(t.Context(), r, &wire.ReadRequest{Host: "h", Compare: true, Cursor: feedtest.Cursor(100).String()})
+	if testkit.Check(t, err); opening.LogBegan != 1010 {
+		t.Errorf("it began at %d", opening.LogBegan)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -17,7 +18,7 @@ func TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot(t *testi
 	stuck := make(chan struct{})
 	var reading atomic.Int32
 	h.replica.BeforeRead = func(wanted entry.Wanted) {
-		if wanted.NoIDs && !wanted.Joined {
+		if wanted.NoIDs && wanted.AllTimes() { // the biller's stream has an end
 			reading.Add(1)
 			<-stuck
 		}
@@ -36,7 +37,7 @@ func TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot(t *testi
 	for reading.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	if got := h.stream(reader.StreamOptions{Bare: true, Joined: true, Biller: feedtest.Biller}, nil); len(got.rows) != len(h.Rows) {
+	if got := h.stream(reader.StreamOptions{Bare: true, Before: event.MaxTime, Biller: feedtest.Biller}, nil); len(got.rows) != len(h.Rows) {
 		t.Errorf("the biller read %d of %d events", len(got.rows), len(h.Rows))
 	}
 	if n := reading.Load(); n > 4 {

@@ -11,7 +11,7 @@ import (
 func TestTheLogOfAReplicaWithNoCellIsNotIndexed(t *testing.T) {
 	log := feedtest.NewLog(1, 0)
 	log.Grow(200)
-	index, rest := log.Store(t, memdisk.New(1), 4<<10, log.Head()).Index, func() error { return nil }
+	index, rest := log.Store(t, memdisk.New(1), 4<<10).Index, func() error { return nil }
 	if indexed, err := index.Step(log.Head(), 0, rest); indexed || err != nil {
 		t.Errorf("with no window, a step gives %v and %v", indexed, err)
 	}

@@ -14,18 +14,18 @@ import (
 )
 
 func TestEveryWayOfReadingGivesTheSameDueTimesAndCuts(t *testing.T) {
-	for seed, volumeBytes := range []int64{0, 24 << 10} {
+	for seed := range 2 {
 		log := feedtest.NewLog(uint64(seed), 0)
-		log.Drift, log.Passing, log.VolumeBytes = 70, true, volumeBytes
+		log.Drift, log.Passing, log.Numbering = 70, true, 50*seed
 		log.Grow(900)
-		index := log.Store(t, memdisk.New(1), 12<<10, log.Head()*3/4).Index
+		index := log.Store(t, memdisk.New(1), 12<<10).Index
 		for testkit.Must(index.Step(log.Head(), feedtest.Window, func() error { return nil })) {
 		}
 		client := testkit.Must(reader.Open(reader.Options{Replicas: []string{log.Serve(t, 1, link.Options{})[0].Addr}}))
 		defer client.Close()
 		like := log.Rows[len(log.Rows)/2]
 		for name, options := range map[string]reader.StreamOptions{
-			"whole": {}, "joined": {Joined: true, Bare: true}, "sandbox": {Sandbox: like.Sandbox}, "no tenant": {Tenant: "nobody"}, "host": {Host: like.Host},
+			"whole": {}, "bare": {Bare: true}, "sandbox": {Sandbox: like.Sandbox}, "no tenant": {Tenant: "nobody"}, "host": {Host: like.Host},
 		} {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) { checkDueTimesAndCuts(t, log, client, options) })
 		}

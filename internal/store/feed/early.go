@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,13 +18,13 @@ import (
 const (
 	// earlyEvery is how often a reader is told, beside each time that the frontier moves.
 	earlyEvery = time.Second
-	// An answer larger than this is left out, so its tenants wait for the whole window.
-	maxEarlyBytes = link.MaxFrame / 2
+	// Each earlyPartBytes of an answer puts the next one off by earlyEvery. One that is over maxEarlyBytes is sent in such parts.
+	earlyPartBytes, maxEarlyBytes = 4 << 20, link.MaxFrame / 2
 )
 
 // earlyDue reports whether a walk that last asked at some time should ask again.
 func (w *walk) earlyDue(askedAt time.Time) bool {
-	return w.frontierRose || time.Since(askedAt) >= earlyEvery
+	return w.frontierRose || time.Since(askedAt) >= earlyEvery*time.Duration(1+w.earlyBytes/earlyPartBytes)
 }
 
 // askEarly reports whether it did ask, which a walk with an end or of one host never does.
@@ -32,7 +33,8 @@ func (w *walk) askEarly() bool {
 		return false
 	}
 	w.frontierRose = false
-	if early := w.src.Early(event.Unset); early != nil && early.Index+1 >= w.at.Index && proto.Size(early) <= maxEarlyBytes {
+	early := w.src.Early(event.Unset)
+	if w.earlyBytes = proto.Size(early); early != nil && early.Index+1 >= w.at.Index {
 		w.early = early
 	}
 	return true
@@ -52,4 +54,24 @@ func (w *walk) takeEarly() *wire.Early {
 		return nil
 	}
 	return early
+}
+
+// splitEarly takes a large answer out of the frame that the walk has just made, and returns the frames that must follow in its place.
+func (w *walk) splitEarly(frame *wire.ReadFrame) (parts []*wire.ReadFrame, err error) {
+	if frame.Early == nil || w.earlyBytes <= maxEarlyBytes {
+		return nil, nil
+	}
+	whole, err := proto.Marshal(frame.Early)
+	if err != nil {
+		return nil, err
+	}
+	for part := range slices.Chunk(whole, earlyPartBytes) {
+		next := &wire.ReadFrame{EarlyPart: part}
+		if err := stamp(next, w); err != nil {
+			return nil, err
+		}
+		parts = append(parts, next)
+	}
+	frame.Early, parts[len(parts)-1].EarlyEnds = nil, true
+	return parts, nil
 }

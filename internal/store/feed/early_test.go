@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +55,27 @@ func TestP10AStreamSaysWhoIsFinalAtJustTheCursorOfItsPage(t *testing.T) {
 		if want := unsealedBefore(l, page.Cursor); page.Early.Tally != want || page.Early.Watermark("a") != page.Watermark || page.Early.Watermark("c") != l.Frontier {
 			t.Errorf("%+v at %v, want %+v", page.Early, page.Cursor, want)
 		}
+	}
+}
+
+func TestBug3023AReaderIsToldWhoIsFinalThoughTheHeldTenantsFillSeveralFrames(t *testing.T) {
+	testkit.Slow(t)
+	l := feedtest.NewLog(3, 200)
+	l.Frontier = feedtest.Origin.Add(24 * time.Hour)
+	for i := range link.MaxFrame / 120 {
+		l.Held = append(l.Held, fmt.Sprintf("%0120d", i))
+	}
+	r := l.Serve(t, 1, link.Options{})[0]
+	client := testkit.Must(reader.Open(reader.Options{Replicas: []string{r.Addr}}))
+	defer func() { _ = client.Close() }()
+	stream := client.Stream(t.Context(), reader.StreamOptions{Follow: true})
+	defer stream.Close()
+	page := new(reader.Page)
+	for ctx := testkit.Context(t); page.Early == nil; {
+		page = testkit.Must(stream.Next(ctx))
+	}
+	if len(page.Early.HeldTenants) != len(l.Held) || page.Early.Tally != unsealedBefore(l, page.Cursor) || page.Early.Frontier != l.Frontier {
+		t.Errorf("%d of %d tenants are held, with %+v before %v", len(page.Early.HeldTenants), len(l.Held), page.Early.Tally, page.Early.Frontier)
 	}
 }
 

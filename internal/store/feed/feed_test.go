@@ -195,9 +195,14 @@ func TestP7ManifestsMatchTheRowsAndNeverChange(t *testing.T) {
 }
 
 func TestRefusals(t *testing.T) {
-	log := feedtest.NewLog(1, 60)
-	r := log.Serve(t, 1, link.Options{})[0]
-	r.Dropped.Store(8)
+	const dropped = 5
+	log := feedtest.NewLog(1, 0)
+	log.Numbering = 5
+	log.Grow(60)
+	r, oldest := log.Serve(t, 1, link.Options{})[0], log.OldestAfter(dropped)
+	if r.Dropped.Store(dropped); oldest == dropped+1 {
+		t.Fatal("no entry that is kept needs a dropped definition")
+	}
 	at := func(cellID, life, index uint64, offset uint32) string {
 		return "/v1/events?cursor=" + cell.Cursor{Cell: cellID, Life: life, Index: index, Offset: offset}.String()
 	}
@@ -213,8 +218,8 @@ func TestRefusals(t *testing.T) {
 		at(id, life, 61, 0):                  "",
 		at(id, life, 62, 0):                  cell.BadCursor,
 		at(id, life, 20, 1000):               cell.BadCursor,
-		at(id, life, 8, 0):                   cell.CursorExpired,
-		at(id, life, 9, 0):                   "",
+		at(id, life, dropped, 0):             cell.CursorExpired,
+		at(id, life, oldest, 0):              "",
 		at(id, earlier, shared+1, 0):         "",
 		at(id, earlier, shared+1, 1):         cell.CursorDiverged,
 		at(id, 99, 9, 0):                     cell.CursorDiverged,

@@ -25,26 +25,19 @@ func (f *frameSize) full() bool {
 	return f.unweighed || f.bytes >= frameBytes || f.events >= frameEvents || f.batches >= frameBatches || f.weight >= frameWeight
 }
 
-// add counts a span that takes so many bytes in the frame. The frame has one host's batches, or all if host is empty.
-// following is how many entries come after the span in the log.
-func (f *frameSize) add(s span, bytes int, host string, following uint64) {
+// add counts a span that takes so many bytes in the frame. following is how many entries come after the span in the log.
+func (f *frameSize) add(w *walk, s span, bytes int, following uint64) {
 	f.bytes += bytes
 	f.events += s.to - s.from
 	f.batches += len(s.Landings)
-	endsFrame := following == 0 || host == "" && following < nearEntries && len(s.Landings) >= manyBatches
+	endsFrame := following == 0 || w.wanted.Host == "" && following < nearEntries && len(s.Landings) >= manyBatches
 	if endsFrame || f.full() {
 		f.unweighed = true
 		return
 	}
-	f.weight += s.weight(host)
-}
-
-// weight is about the memory of the span's batches when decoded: of one host's, or of all if that is empty.
-func (s span) weight(host string) (total int) {
 	for run := range s.Runs(s.from, s.to) {
-		if host == "" || host == string(run.Host) {
-			total += block.Weight(run.Block)
+		if (w.wanted.Host == "" || w.wanted.Host == string(run.Host)) && w.mayHave(run.Landing) {
+			f.weight += block.Weight(run.Block)
 		}
 	}
-	return total
 }

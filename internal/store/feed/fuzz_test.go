@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
@@ -23,13 +22,13 @@ import (
 // Its cursors are given as numbers, as a search would never get past their checksums.
 func FuzzReadRequest(f *testing.F) {
 	log := feedtest.NewLog(1, 0)
-	log.Drift = 40
+	log.Drift, log.Numbering = 40, 30
 	log.Grow(200)
-	index := log.Store(f, memdisk.New(1), 4<<10, log.Head()*3/4).Index
+	index := log.Store(f, memdisk.New(1), 4<<10).Index
 	for testkit.Must(index.Step(log.Head(), feedtest.Window, func() error { return nil })) {
 	}
 	replica, like := log.Serve(f, 1, link.Options{})[0], log.Rows[len(log.Rows)/2]
-	for _, w := range []entry.Wanted{{}, {Host: "h1"}, {Tenant: like.Tenant, Sandbox: like.Sandbox}, {From: like.Time, To: like.Time + 5e6}, {NoIDs: true, Joined: true}} {
+	for _, w := range []entry.Wanted{{}, {Host: "h1"}, {Tenant: like.Tenant, Sandbox: like.Sandbox}, {From: like.Time, To: like.Time + 5e6}, {NoIDs: true}} {
 		request := testkit.Must(proto.Marshal(w.Request()))
 		f.Add(request, uint8(0), uint8(0), uint8(0), uint8(0))
 		f.Add(request, uint8(log.Rows[9].At.Index), uint8(log.Rows[9].At.Offset), uint8(170), uint8(0))
@@ -60,10 +59,6 @@ func FuzzReadRequest(f *testing.F) {
 		before := func(a, b cell.Cursor) bool { return a.Index < b.Index || a.Index == b.Index && a.Offset < b.Offset }
 		want := s.names(slices.DeleteFunc(slices.Clone(log.Rows), func(r feedtest.Row) bool { return before(r.At, from) || !until.IsZero() && !before(r.At, until) }))
 		names := s.names(got)
-		if request.Joined {
-			slices.Sort(want)
-			slices.Sort(names)
-		}
 		if !slices.Equal(names, want) {
 			t.Fatalf("%v from %+v until %+v gets\n%v, want\n%v", &request, from, until, names, want)
 		}
@@ -73,6 +68,7 @@ func FuzzReadRequest(f *testing.F) {
 // readAll returns the events that a stream's frames hold between its cursors.
 func readAll(t *testing.T, src feed.Source, request *wire.ReadRequest) (rows []feedtest.Row, err error) {
 	stream, frame, err := feed.Open(t.Context(), src, request)
+	var following entry.Tables
 	for frames := uint64(0); err == nil && !frame.Done; frames++ {
 		if frames > 2*src.Applied() {
 			return nil, fmt.Errorf("the stream has not ended after %d frames", frames)
@@ -80,15 +76,17 @@ func readAll(t *testing.T, src feed.Source, request *wire.ReadRequest) (rows []f
 		if frame, err = stream.Next(func() bool { return false }); err != nil {
 			break
 		}
+		var e entry.Entry
+		tables := testkit.Must(following.FollowFrame(frame, &e, nil))
 		for _, logged := range frame.Entries {
-			var e entry.Entry
 			testkit.Check(t, e.Parse(logged.Entry))
+			tables = e.TakeTables(tables)
 			for run := range e.Runs(logged.Skip, e.Events-logged.Beyond) {
 				var c event.Columns
 				if len(run.Block) == 0 {
 					continue
 				}
-				testkit.Check(t, block.Decode(run.Block, &c))
+				testkit.Check(t, run.Whole().DecodeBare(&c))
 				for i, e := range c.All() {
 					if run.From <= i && i < run.To {
 						p := event.Producer{Host: string(run.Host), Epoch: run.Epoch}

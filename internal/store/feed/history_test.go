@@ -26,7 +26,7 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-// history is a log in real segments: packed, shelved and as they came.
+// history is a log in real segments, some of which are shelved.
 type history struct {
 	*testing.T
 	*feedtest.Log
@@ -37,22 +37,13 @@ type history struct {
 	opened  atomic.Int32 // files of segments
 }
 
-func newHistory(t *testing.T, seed uint64) *history { return newHistoryIn(t, seed, ".pack") }
-
-// newHistoryIn packs segments into files with the given suffix.
-func newHistoryIn(t *testing.T, seed uint64, suffix string) *history {
+func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{T: t, Log: feedtest.NewLog(seed, 0), rand: rand.New(rand.NewPCG(seed, 2)), files: memdisk.New(seed)}
-	h.Drift = 70
-	if suffix == ".vol" {
-		h.VolumeBytes = 24 << 10
-	}
+	h.Drift, h.Numbering = 70, int(seed%3)*60
 	h.Grow(1200)
-	stored := h.Store(t, h.files, 12<<10, h.Head()*3/4)
-	if _, last := stored.Log.NewestPacked(); last == 0 || len(h.paths(suffix)) < 8 {
-		t.Fatalf("too little was packed: %v", h.files.Paths())
-	}
+	h.Store(t, h.files, 12<<10)
 	h.files.SetHook(func(op memdisk.Op, path string) error {
-		if op == memdisk.OpRead && (strings.HasSuffix(path, ".pack") || strings.HasSuffix(path, ".seg")) {
+		if op == memdisk.OpRead && strings.HasSuffix(path, ".seg") {
 			h.opened.Add(1)
 		}
 		return nil
@@ -239,10 +230,10 @@ func (h *history) checkList(s search, sealed []cell.Manifest) {
 
 func TestP3AFilteredReadIsTheWholeReadFilteredWhateverStateTheIndexIsIn(t *testing.T) {
 	testkit.Slow(t)
-	for seed, suffix := range []string{".pack", ".pack", ".pack", ".pack", ".vol", ".vol"} {
+	for seed := range 6 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistoryIn(t, uint64(seed), suffix)
+			h := newHistory(t, uint64(seed))
 			sealed := h.stream(reader.StreamOptions{}, nil).sealed
 			for _, change := range []func(){func() {}, h.indexAll, h.harmCatalogs, h.indexAll} {
 				change()
@@ -284,34 +275,6 @@ func TestSearchesAndWindowsOpenNoSegmentThatTheIndexRulesOutEvenAfterDamage(t *t
 	h.indexAll()
 	if n := reads(); n > 0 {
 		t.Fatalf("after the index was mended, segments were read %d times", n)
-	}
-}
-
-func TestP3AJoinedStreamHasEachProducersEventsInOrderAndAllBeforeItsCursor(t *testing.T) {
-	testkit.Slow(t)
-	for seed := range uint64(3) {
-		h := newHistory(t, seed)
-		for range 20 {
-			s, seen := h.drawSearch(), 0
-			whole := h.stream(reader.StreamOptions{From: s.from, Until: s.until}, nil)
-			got := h.stream(reader.StreamOptions{From: s.from, Until: s.until, Joined: true}, func(p *reader.Page) {
-				for _, b := range p.Batches {
-					seen += b.Len()
-				}
-				if want, _ := slices.BinarySearchFunc(s.rows, p.Cursor, func(r feedtest.Row, c cell.Cursor) int { return r.At.Compare(c) }); seen != want {
-					t.Errorf("%d events came before %+v, want %d", seen, p.Cursor, want)
-				}
-			})
-			if s.from.IsZero() && got.batches >= whole.batches*9/10 {
-				t.Fatalf("%d batches were joined into %d", whole.batches, got.batches)
-			}
-			for _, rows := range [][]feedtest.Row{got.rows, whole.rows} {
-				slices.SortStableFunc(rows, func(a, b feedtest.Row) int { return a.Compare(b.Producer) })
-			}
-			if got.batches = whole.batches; !reflect.DeepEqual(got, whole) {
-				t.Fatalf("seed %d: from %+v to %+v, a joined stream differs", seed, s.from, s.until)
-			}
-		}
 	}
 }
 
@@ -369,7 +332,7 @@ func TestScansThatStandStillHoldUpNoQueryOrBiller(t *testing.T) {
 	for waiting.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	if got := h.stream(reader.StreamOptions{Bare: true, Joined: true, Biller: feedtest.Biller}, nil); len(got.rows) != len(h.Rows) {
+	if got := h.stream(reader.StreamOptions{Bare: true, Biller: feedtest.Biller}, nil); len(got.rows) != len(h.Rows) {
 		t.Errorf("a biller read %d of %d events", len(got.rows), len(h.Rows))
 	}
 	testkit.Must(h.client.Window(t.Context(), h.Rows[0].Time.Window(feedtest.Window)))

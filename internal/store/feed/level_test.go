@@ -20,17 +20,18 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-// eachUpgradedHistory gives logs whose level rises half way, in a segment that is packed or not, and has a catalog or not.
+// eachUpgradedHistory gives logs whose level rises half way, in a segment that has a catalog or not.
 func eachUpgradedHistory(t *testing.T, test func(*history)) {
 	seeds := testkit.Seeds(uint64(8))
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := &history{T: t, Log: feedtest.NewLog(seed, 0), rand: rand.New(rand.NewPCG(seed, 2))}
-			h.Drift = 70
+			h.Drift, h.Numbering = 70, 0
 			h.Grow(300)
 			h.Raise()
+			h.Numbering = int(seed%2) * 50
 			h.Grow(300)
-			h.Store(t, memdisk.New(seed), 12<<10, h.Head()*(3-seed%2*2)/4)
+			h.Store(t, memdisk.New(seed), 12<<10)
 			h.replica = h.Serve(t, 1, link.Options{})[0]
 			h.client = testkit.Must(reader.Open(reader.Options{Replicas: []string{h.replica.Addr}}))
 			t.Cleanup(func() { _ = h.client.Close() })
@@ -67,7 +68,7 @@ func TestAStreamGivesEachEventTheLevelAtWhichItLanded(t *testing.T) {
 		}
 		for range 30 {
 			start := h.anyStart()
-			options := reader.StreamOptions{From: h.Rows[start].At, Joined: h.rand.IntN(2) == 0, Bare: h.rand.IntN(2) == 0}
+			options := reader.StreamOptions{From: h.Rows[start].At, Bare: h.rand.IntN(2) == 0}
 			switch h.rand.IntN(4) {
 			case 0:
 				options.Tenant = h.Rows[max(start, h.anyStart())].Tenant
@@ -156,21 +157,19 @@ func TestAPageThatStatesNoLevelEndsExactlyAtTheFirstEventThatNeedsOne(t *testing
 
 func TestAnOldBillersStreamEndsWhereTheLevelRises(t *testing.T) {
 	eachUpgradedHistory(t, func(h *history) {
-		for _, joined := range []bool{false, true} {
-			stream, _, err := feed.Open(h.Context(), h.replica, &wire.ReadRequest{NoIds: true, Joined: joined, Follow: true})
-			events := 0
-			for err == nil && events <= h.firstUpgraded() {
-				var frame *wire.ReadFrame
-				frame, err = stream.Next(func() bool { return false })
-				for _, logged := range frame.GetEntries() {
-					var e entry.Entry
-					testkit.Check(h.T, e.Parse(logged.Entry))
-					events += int(e.Events)
-				}
+		stream, _, err := feed.Open(h.Context(), h.replica, &wire.ReadRequest{NoIds: true, Follow: true})
+		events := 0
+		for err == nil && events <= h.firstUpgraded() {
+			var frame *wire.ReadFrame
+			frame, err = stream.Next(func() bool { return false })
+			for _, logged := range frame.GetEntries() {
+				var e entry.Entry
+				testkit.Check(h.T, e.Parse(logged.Entry))
+				events += int(e.Events)
 			}
-			if cell.CodeOf(err) != cell.Level || events != h.firstUpgraded() {
-				h.Errorf("joined %t: %d events and %v, want %d and the code level", joined, events, err, h.firstUpgraded())
-			}
+		}
+		if cell.CodeOf(err) != cell.Level || events != h.firstUpgraded() {
+			h.Errorf("%d events and %v, want %d and the code level", events, err, h.firstUpgraded())
 		}
 	})
 }

@@ -1,19 +1,14 @@
 package feed
 
 import (
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
-
-// cutShrinkage is about how many times smaller an entry is without its ids.
-const cutShrinkage = 4
 
 var scratchColumns = sync.Pool{New: func() any { return new(event.Columns) }}
 
@@ -27,27 +22,6 @@ func (s span) worthCutting() bool {
 		}
 	}
 	return 2*bytes > len(s.Data)
-}
-
-// cutJoinedIDs is cutIDs for landings that are in no entry yet, if the walk wants no ids.
-func (w *walk) cutJoinedIDs(landings []entry.Landing) {
-	var group errgroup.Group
-	group.SetLimit(max(w.readers, 1))
-	for i := range landings {
-		l := &landings[i]
-		if !w.wanted.NoIDs || !l.WorthCutting() {
-			continue
-		}
-		group.Go(func() error {
-			scratch := scratchColumns.Get().(*event.Columns)
-			defer scratchColumns.Put(scratch)
-			if head := block.BeforeIDs(l.Block, scratch); head != nil {
-				l.Block = append(slices.Clip(head), block.NoIDs...)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait()
 }
 
 // cutIDs takes the ids out of the entries, on up to so many cores: finding them means decoding the rest.

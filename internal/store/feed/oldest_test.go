@@ -21,7 +21,7 @@ func TestBug1180AReadWithNoCursorOutlivesRetention(t *testing.T) {
 	}
 	retained := 0
 	for _, row := range log.Rows {
-		if row.At.Index > dropped {
+		if row.At.Index >= log.OldestAfter(dropped) {
 			retained++
 		}
 	}
@@ -31,7 +31,7 @@ func TestBug1180AReadWithNoCursorOutlivesRetention(t *testing.T) {
 	if list, err := get[cell.Windows](t, racing(), "/v1/windows"); err != nil || len(list.Windows) == 0 {
 		t.Errorf("the list has %d windows: %v", len(list.Windows), err)
 	}
-	if _, opening, err := feed.Open(t.Context(), racing(), &wire.ReadRequest{}); err != nil || opening.GetNextIndex() != dropped+1 {
+	if _, opening, err := feed.Open(t.Context(), racing(), &wire.ReadRequest{}); err != nil || opening.GetNextIndex() != log.OldestAfter(dropped) {
 		t.Errorf("a stream opens at entry %d: %v", opening.GetNextIndex(), err)
 	}
 	if _, err := get[page](t, racing(), "/v1/events?cursor="+feedtest.Cursor(1).String()); cell.CodeOf(err) != cell.CursorExpired {

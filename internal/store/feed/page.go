@@ -211,6 +211,15 @@ func (p *pager) fillApplied() (room bool, err error) {
 		if s.RaisesLevel() && s.from == 0 && p.events > 0 { // a page's events are all of one level
 			return false, nil
 		}
+		if ok, err = w.define(s); !ok {
+			if w.detached {
+				return false, err
+			}
+			if err == nil && time.Since(p.endBy) > scanPatience {
+				err = cell.Errorf(cell.Unavailable, "this replica has yet to find the definitions that the events at the cursor need")
+			}
+			continue
+		}
 		err = p.take(&s)
 		w.pass(s)
 	}
@@ -239,14 +248,14 @@ func (p *pager) take(s *span) (err error) {
 	all, gated := filter.All(), s.LevelAfter() > p.walk.stated
 	for run := range s.Runs(s.from, s.to) {
 		wanted, unwalked := run.To-run.From, int(run.Count)-run.To // the second are past the span's end
-		if !all && (len(run.Block) == 0 || filter.Host != "" && filter.Host != string(run.Host)) {
+		if !all && (len(run.Block) == 0 || filter.Host != "" && filter.Host != string(run.Host) || !p.walk.mayHave(run.Landing)) {
 			reached += uint32(wanted)
 			continue
 		}
 		if run.To = int(run.Count); !p.json.More() {
 			if err = run.Decode(&p.columns); err != nil {
 				p.forget()
-				err = cell.Errorf(cell.Internal, "log entry %d: %v", s.Index, err)
+				err = errUndecodable(*s, err)
 				break
 			}
 			p.json.Start(run.Producer(), run.Seq(), &p.columns)

@@ -55,7 +55,7 @@ func (s *server) answerPiece(ctx context.Context, request *wire.ReadRequest, pee
 	answer <- frame
 }
 
-// piece makes the frame that begins at the request's cursor.
+// piece makes the frame that begins at the request's cursor. Its reader has the definitions from before that.
 func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link.Peer, biller bool) (*wire.ReadFrame, error) {
 	if err := permit(request, peer); err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link
 	}
 	w.wanted, w.stated = entry.WantedBy(request), wire.LevelOf(request.Level)
 	w.readBytes, w.biller = maxReadBytes, biller
-	frame, err := s.nextFrame(ctx, &Stream{walk: w}, nil)
+	frame, err := s.nextFrame(ctx, &Stream{walk: w, definedTo: w.at.Index}, nil)
 	if err != nil {
 		return nil, err
 	}

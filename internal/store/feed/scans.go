@@ -17,13 +17,14 @@ var scanTurns = max(1, min(maxReaders, cores/2))
 // scanPatience is how long a page of a scan waits for its turn.
 const scanPatience = 30 * time.Second
 
-// volumePatience is how long heartbeats cover a wait for a volume. The disk may have hung, so the reader should then try another replica.
-const volumePatience = 10 * time.Second
+// readPatience is how long heartbeats cover one read of history. The disk may have hung, so the reader should then try another replica.
+const readPatience = 10 * time.Second
 
 // nextFrame makes a stream's next frame, in its turn if it is a scan. Meanwhile it sends heartbeats to beats, unless that is nil.
 func (s *server) nextFrame(ctx context.Context, stream *Stream, beats chan<- *wire.ReadFrame) (*wire.ReadFrame, error) {
 	w := stream.walk
-	if w.scanning() {
+	scanning := w.scanning()
+	if scanning {
 		var alive func(*wire.ReadFrame)
 		if beats != nil {
 			alive = func(standing *wire.ReadFrame) { beats <- standing }
@@ -32,7 +33,6 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, beats chan<- *wi
 		if err != nil {
 			return nil, err
 		}
-		w.sparing = s.unsent.Load() > scarceUnsent // other scans have made frames meanwhile
 		usual := w.readers
 		w.readers = turns
 		defer func() {
@@ -45,7 +45,7 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, beats chan<- *wi
 	if err := s.checkRoom(w); err != nil {
 		return nil, err
 	}
-	if beats != nil && w.known && w.src.History().holder(w.at.Index).Volume {
+	if beats != nil && w.known && scanning {
 		stop, err := beatDuringRead(w, beats)
 		if err != nil {
 			return nil, err
@@ -60,7 +60,7 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, beats chan<- *wi
 	return frame, err
 }
 
-// beatDuringRead sends heartbeats until stop returns, since a volume can take longer to open than a reader waits.
+// beatDuringRead sends heartbeats until stop returns, since a scan's read can take longer than a reader waits.
 // It never waits for a reader that has paused.
 func beatDuringRead(w *walk, beats chan<- *wire.ReadFrame) (stop func(), err error) {
 	standing, began := new(wire.ReadFrame), time.Now()
@@ -68,7 +68,7 @@ func beatDuringRead(w *walk, beats chan<- *wire.ReadFrame) (stop func(), err err
 		return nil, err
 	}
 	cancel, stopped := every(heartbeat, func() {
-		if time.Since(began) > volumePatience {
+		if time.Since(began) > readPatience {
 			return
 		}
 		select {

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -184,8 +182,15 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 		if err != nil {
 			return err
 		}
+		parts, err := w.splitEarly(frame)
+		if err != nil {
+			return err
+		}
 		unsent.add(entryBytes(frame))
 		frames <- frame
+		for _, part := range parts {
+			frames <- part
+		}
 	}
 	return ctx.Err()
 }
@@ -212,6 +217,7 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 	frame.CellId, frame.Life, frame.WindowSeconds = at.Cell, at.Life, uint32(w.id.Window/time.Second)
 	frame.NextIndex, frame.NextOffset, frame.Watermark, frame.Done = at.Index, at.Offset, int64(watermark), w.done()
 	frame.EndIndex, frame.Level, frame.Cutoff = w.src.Applied()+1, wire.LevelField(w.level), int64(w.cutoff)
+	frame.Amendments = uint32(w.src.Amendments())
 	if !w.until.IsZero() {
 		frame.EndIndex = min(frame.EndIndex, w.until.Index)
 	}
@@ -220,9 +226,10 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 
 // Stream makes the frames that answer one request of the read service. It keeps no time.
 type Stream struct {
-	walk     *walk
-	members  []string // as last sent
-	caughtUp bool     // the last frame took all that the log had
+	walk      *walk
+	members   []string // as last sent
+	caughtUp  bool     // the last frame took all that the log had
+	definedTo uint64   // as in wire.ReadFrame
 }
 
 // Open returns a stream and its first frame, which has no entries.
@@ -254,14 +261,19 @@ func openOnce(ctx context.Context, src Source, request *wire.ReadRequest) (*Stre
 	w.wanted, w.stated = entry.WantedBy(request), wire.LevelOf(request.Level)
 	opening := &wire.ReadFrame{Replicas: w.id.Replicas}
 	if request.Compare {
+		first, err := Oldest(src)
+		if err != nil {
+			return nil, nil, err
+		}
 		var oldest entry.Entry
-		if _, found, err := seek(src, src.FirstIndex(), src.Applied()+1, &oldest); err != nil {
+		if _, found, err := seek(src, first, src.Applied()+1, &oldest); err != nil {
 			return nil, nil, err
 		} else if found {
 			opening.LogBegan = oldest.CellClock
 		}
 	}
-	return &Stream{walk: w, members: w.id.Replicas}, opening, stamp(opening, w)
+	opening.DefinedTo = min(request.DefinedTo, w.at.Index)
+	return &Stream{walk: w, members: w.id.Replicas, definedTo: opening.DefinedTo}, opening, stamp(opening, w)
 }
 
 // Next takes what the log has now, up to the limits of a frame. Between reads of the log it asks
@@ -272,7 +284,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	start := w.at
 	found := false // by a search, whose reader may want no more than that
 	var size frameSize
-	for w.midJoin() || !size.full() {
+	for !size.full() {
 		s, ok, err := w.peek()
 		if err != nil {
 			return nil, err
@@ -285,7 +297,17 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		} else if err != nil || s.RaisesLevel() && len(frame.Entries) > 0 { // a frame's events are all of one level
 			break
 		}
-		logged, err := selection(s, w.wanted.Host)
+		ready, err := st.prepare(s, frame, &size)
+		if err != nil {
+			return nil, err
+		}
+		if !ready {
+			if len(frame.Entries) > 0 || overdue() {
+				break
+			}
+			continue
+		}
+		logged, err := w.selection(s)
 		if err != nil {
 			return nil, err
 		}
@@ -293,14 +315,16 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		newest := following == 0
 		if logged != nil {
 			frame.Entries = append(frame.Entries, logged)
-			found = found || !w.wanted.All() && slices.ContainsFunc(s.Landings, hasBlock)
+			found = found || !w.wanted.All() && w.mayHaveAny(s)
 			bytes := len(logged.Entry)
-			if w.wanted.NoIDs && s.worthCutting() {
-				toCut, bytes = append(toCut, logged), bytes/cutShrinkage
+			if w.wanted.NoIDs && s.worthCutting() && (w.sendsNumbered() || !s.HasNumbered("")) {
+				toCut, bytes = append(toCut, logged), bytes/entry.CutShrinkage
 			}
-			size.add(s, bytes, w.wanted.Host, following)
+			size.add(w, s, bytes, following)
 		}
-		w.pass(s)
+		if w.pass(s); w.sendsNumbered() && !s.isStandIn() {
+			st.definedTo = w.at.Index
+		}
 		st.caughtUp = newest
 		if len(w.ahead) == 0 && (found || overdue()) || newest {
 			break
@@ -313,57 +337,22 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	if err == nil && !slices.Equal(id.Replicas, st.members) {
 		st.members, frame.Replicas = id.Replicas, id.Replicas
 	}
-	frame.BusyLeader = id.BusyLeader
+	frame.BusyLeader, frame.DefinedTo = id.BusyLeader, st.definedTo
 	frame.Early = w.takeEarly()
-	frame.Packed = w.wanted.Joined && w.src.History().joinable(w.at.Index)
 	return frame, stamp(frame, w)
 }
 
-func hasBlock(l entry.Landing) bool { return len(l.Block) > 0 }
+// prepare reports whether the definitions that a span needs are in place. If they are not, it has done some of that work.
+func (st *Stream) prepare(s span, frame *wire.ReadFrame, size *frameSize) (ready bool, err error) {
+	if !st.walk.sendsNumbered() {
+		return st.walk.define(s)
+	}
+	lacked, err := st.preface(s, frame, size)
+	return !lacked, err
+}
 
-// selection returns what a reader wants of s, which is nil if that is nothing.
-func selection(s span, host string) (*wire.Logged, error) {
-	if host == "" {
-		if s.from == s.to && (!s.whole || len(s.Notices)+len(s.Sealed)+len(s.Losses)+len(s.LeftOut) == 0 && s.Cuts == nil) {
-			return nil, nil
-		}
-		return &wire.Logged{Index: s.Index, Entry: s.Data, Skip: s.from, Beyond: s.Events - s.to, Partial: !s.whole}, nil
-	}
-	logged := &wire.Logged{Index: s.Index, Partial: !s.whole}
-	own := &wire.Entry{Version: wire.EntryVersion, Term: s.Term, CellClock: s.CellClock, WatermarkBefore: s.WatermarkBefore, Watermark: s.Watermark}
-	if s.Late {
-		own.Late, own.CutoffBefore, own.Cutoff = true, s.CutoffBefore, s.Cutoff
-	}
-	for run := range s.Runs(s.from, s.to) {
-		if string(run.Host) != host {
-			continue
-		}
-		// Only the first run can start late, and only the last can end early.
-		logged.Skip, logged.Beyond = logged.Skip+uint32(run.From), run.Count-uint32(run.To)
-		own.Batches = append(own.Batches, run.Wire())
-	}
-	for _, c := range s.Clues {
-		if c.Host == host {
-			own.Clues = append(own.Clues, c)
-		}
-	}
-	for _, n := range s.Resent {
-		if n.Host == host {
-			own.Resent = append(own.Resent, n)
-		}
-	}
-	for _, n := range s.Notices {
-		if s.whole && n.Host == host {
-			own.Notices = append(own.Notices, n)
-		}
-	}
-	if len(own.Batches)+len(own.Notices) == 0 {
-		return nil, nil
-	}
-	own.VersionDrops()
-	var err error
-	logged.Entry, err = proto.Marshal(own)
-	return logged, err
+func (w *walk) mayHaveAny(s span) bool {
+	return slices.ContainsFunc(s.Landings, func(l entry.Landing) bool { return len(l.Block) > 0 && w.mayHave(&l) })
 }
 
 // cores is taken at the start, since a replica lowers GOMAXPROCS while its load is light.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // Limits on the bytes of all frames that wait for their readers. Neither applies to a registered biller.
 const (
-	// Above scarceUnsent, a stream has only one frame at a time, and gets small frames in place of joined segments.
+	// Above scarceUnsent, a stream has only one frame at a time.
 	scarceUnsent = 96 << 20
 	// Above maxUnsent, a reader that needs another frame is sent to another replica.
 	maxUnsent = 256 << 20
@@ -32,7 +33,7 @@ func (b *backlog) add(bytes int64) {
 }
 
 func entryBytes(frame *wire.ReadFrame) (bytes int64) {
-	for _, logged := range frame.Entries {
+	for _, logged := range slices.Concat(frame.Prefaces, frame.Entries) {
 		bytes += int64(len(logged.Entry))
 	}
 	return bytes
@@ -40,7 +41,7 @@ func entryBytes(frame *wire.ReadFrame) (bytes int64) {
 
 // awaitRoom returns once the walk may make another frame.
 func (b *backlog) awaitRoom(ctx context.Context, w *walk) error {
-	if w.sparing = !w.biller && b.all.Load() > scarceUnsent; !w.sparing {
+	if w.biller || b.all.Load() <= scarceUnsent {
 		return nil
 	}
 	w.forget()

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/catalog"
 )
 
 const (
@@ -41,19 +42,24 @@ type walk struct {
 
 	frontierRose bool        // an entry has raised it since the walk last asked who is final
 	early        *wire.Early // the answer, until the walk has reached it
+	earlyBytes   int         // the size of the last answer
 
 	ahead     []Record // from at.Index; a stand-in has the index of the last entry that it stands for
 	detached  bool     // no request is under way, so the walk ends with those
 	readUntil uint64   // the History has no short cut before this entry
-	joined    bool     // ahead is a joined run
-	sparing   bool     // it takes no new joined run, as memory is short
 	biller    bool     // it serves a registered biller
+	search    *catalog.Search
 	readBytes int
 	wanted    entry.Wanted
 	stated    int    // the highest level that the reader understands
 	readers   int    // how many reads may overlap, if more than one
 	stretch   uint64 // about how many small entries make maxReadBytes, or zero
 	entry     entry.Entry
+
+	lookingBack bool // the entry at the cursor waits for earlier definitions
+	// The walk has passed every entry from unnumberedFrom up to its cursor, and none had a numbered block of the wanted host.
+	unnumberedFrom uint64
+	mentions       mentions
 }
 
 // span is the part of one entry that lies between a walk's cursor and its end.
@@ -64,6 +70,9 @@ type span struct {
 	from, to uint32 // offsets of events
 	whole    bool   // it includes the entry's end, and so its notices, seals and watermark
 }
+
+// isStandIn reports whether the span stands for entries that have not been read.
+func (s span) isStandIn() bool { return s.Term == 0 }
 
 func newWalk(ctx context.Context, src Source, from, until string) (*walk, error) {
 	id, err := src.Identity()
@@ -78,8 +87,13 @@ func newWalk(ctx context.Context, src Source, from, until string) (*walk, error)
 		return nil, err
 	}
 	if w.at.IsZero() {
-		w.at = id.Cursor(src.FirstIndex())
+		oldest, err := Oldest(src)
+		if err != nil {
+			return nil, err
+		}
+		w.at = id.Cursor(oldest)
 	}
+	w.unnumberedFrom = w.at.Index
 	if w.at.Index < src.FirstIndex() || !w.until.IsZero() && w.until.Index < src.FirstIndex() {
 		return nil, errExpired
 	}
@@ -181,6 +195,9 @@ func (w *walk) pass(s span) {
 		w.at.Offset = s.to
 		return
 	}
+	if s.isStandIn() || s.HasNumbered(w.wanted.Host) {
+		w.unnumberedFrom = s.Index + 1
+	}
 	w.ahead, w.at = w.ahead[1:], w.id.Cursor(s.Index+1)
 	w.watermark, w.rose = event.Time(s.Watermark), w.rose || s.Watermark > s.WatermarkBefore
 	w.cutoff, w.frontierRose = event.Time(s.Cutoff), w.frontierRose || s.Frontier != 0
@@ -198,10 +215,6 @@ func (w *walk) fill() (err error) {
 	if w.at.Index >= hi {
 		return nil
 	}
-	if log := w.src.History().Log; w.biller && log != nil {
-		log.Favour(w.at.Index)
-	}
-	w.joined = false
 	if hi = w.shortCut(hi); len(w.ahead) == 0 {
 		if w.ahead, err = w.readAhead(hi); err != nil {
 			return err

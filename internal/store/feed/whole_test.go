@@ -51,7 +51,7 @@ func TestARangeOfTimesIsWholeOrExpiredWhereverRetentionEnds(t *testing.T) {
 		r.Dropped.Store(dropped)
 		for way, read := range ways {
 			got, err := read()
-			if whole := dropped < want[0].At.Index; whole && (err != nil || got != len(want)) || !whole && cell.CodeOf(err) != cell.CursorExpired {
+			if whole := log.OldestAfter(dropped) <= want[0].At.Index; whole && (err != nil || got != len(want)) || !whole && cell.CodeOf(err) != cell.CursorExpired {
 				t.Errorf("with %d entries dropped, %s gives %d of %d events, and %v", dropped, way, got, len(want), err)
 			}
 		}

@@ -40,8 +40,10 @@ type Backlog[S any] struct {
 	wanting []*Account[S]
 	// grantedAt is the boot time of the last round of grants.
 	grantedAt time.Duration
-	throttle  throttle
-	fan       fan
+	// reported is the backlog that all hosts had yet to send at that time.
+	reported float64
+	throttle throttle
+	fan      fan
 	// landed counts the events of backlog that have committed since the boot time ratedAt.
 	landed  float64
 	ratedAt time.Duration
@@ -64,6 +66,9 @@ func (b *Backlog[S]) Enlist(a *Account[S]) {
 // Wanted reports whether any session is enlisted.
 func (b *Backlog[S]) Wanted() bool { return len(b.wanting) > 0 }
 
+// Reported is how many bytes of backlog the hosts had yet to send, at the last round of grants.
+func (b *Backlog[S]) Reported() float64 { return b.reported }
+
 // Sessions yields the enlisted sessions. Some may have closed since the last round of grants.
 func (b *Backlog[S]) Sessions(yield func(S) bool) {
 	for _, a := range b.wanting {
@@ -79,11 +84,13 @@ func (b *Backlog[S]) Grant(heldBack func(S) bool, tell func(S), now clock.Now) {
 	if len(b.wanting) == 0 || now.Boot-b.grantedAt < max(grantEvery, time.Duration(len(b.wanting))*grantEach) {
 		return
 	}
-	b.grantedAt = now.Boot
+	b.grantedAt, b.reported = now.Boot, 0
 	whole, backlog := cmp.Or(b.options.Credit, b.fan.credit()), 0.0
 	budget := whole
 	b.wanting = slices.DeleteFunc(b.wanting, func(a *Account[S]) bool {
-		a.listed = a.HasBacklog()
+		if a.listed = a.HasBacklog(); a.listed {
+			b.reported += float64(a.reported)
+		}
 		if a.listed && !heldBack(a.session) {
 			budget -= a.charge(now)
 			if !a.sitting(now) {

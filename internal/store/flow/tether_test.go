@@ -1,10 +1,12 @@
 package flow
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // tethered lands backlog at 50 million events a second whenever the tether allows. Its biller reads at a rate, and its reports
@@ -48,4 +50,14 @@ func TestABillerThatIsStuckOrGoneDoesNotStopABacklog(t *testing.T) {
 	if landed, _ := tethered(0, time.Second); landed < 15*50e6 {
 		t.Errorf("after the biller had gone, %d events landed", landed)
 	}
+}
+
+// The trickle is each cell's own, so a biller of many cells gets it many times.
+func TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare(t *testing.T) {
+	const spare = 20_000 // events a second
+	var wrong error
+	if landed, _ := tethered(spare, time.Hour); landed > leastUnread+2*20*spare {
+		wrong = fmt.Errorf("%d events landed in 20 s, of which the biller could read %d", landed, 20*spare)
+	}
+	testkit.KnownBug(t, 4362, wrong)
 }

@@ -47,8 +47,13 @@ func (s *Store) entries(cut Cut) (datadir.GivenUpHead, iter.Seq[CutEntry]) {
 		return head, nil
 	}
 	inherits := s.owedByThisLife()
+	after := min(applied, cut.Kept)
+	first := max(s.cfg.App.DefinedFrom(after+1), dir.Log.FirstIndex())
 	return head, func(yield func(CutEntry) bool) {
-		more := readCutEntries(dir, min(applied, cut.Kept), applied, head.Through, yield)
+		more := readCutEntries(dir, min(first-1, after), applied, head.Through, func(e CutEntry) bool {
+			e.Earlier = e.Index <= after
+			return yield(e)
+		})
 		for i := 0; more && inherits && i < old.Parts; i++ {
 			part, err := dir.ReadPart(old.GivenUpHead, i)
 			s.cfg.Chores.Warn("cannot read some entries that an earlier recovery kept", err)
@@ -63,13 +68,13 @@ func readCutEntries(f *datadir.Dir, after, applied, through uint64, yield func(C
 		entries, err := readOrRetry(f.Log, index, through)
 		if len(entries) == 0 {
 			for last := lastUnreadable(f.Log, index, through, err); index <= last; index++ {
-				if !yield(CutEntry{Term: f.At(index).Term, Applied: index <= applied}) {
+				if !yield(CutEntry{Index: index, Term: f.At(index).Term, Applied: index <= applied}) {
 					return false
 				}
 			}
 		}
 		for _, e := range entries {
-			if datadir.IsApps(e) && !yield(CutEntry{Term: e.Term, Data: e.Data, Applied: index <= applied}) {
+			if datadir.IsApps(e) && !yield(CutEntry{Index: index, Term: e.Term, Data: e.Data, Applied: index <= applied}) {
 				return false
 			}
 			index++
@@ -88,7 +93,7 @@ func readOrRetry(log *seglog.Log, first, through uint64) ([]seglog.Entry, error)
 
 // lastUnreadable returns how far, up to through, the damage reaches that a read of one entry has met.
 //
-// A failed read of a packed file costs as much as opening it, so not every entry of a damaged span is tried. But a disk that fails
+// A failed read costs as much as opening its file, so not every entry of a damaged span is tried. But a disk that fails
 // for a moment also reports a whole span. So entries are tried at doubling distances, and if one can be read, only first is given up.
 func lastUnreadable(log *seglog.Log, first, through uint64, failure error) uint64 {
 	damage, ok := errors.AsType[*seglog.DamageError](failure)

@@ -1,14 +1,16 @@
 package givenup
 
 import (
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -40,35 +42,27 @@ func TestPartsFitBeforeAndAfterACutInTheSpaceThatItAsksFor(t *testing.T) {
 	}
 }
 
-// alike is a packed segment whose entries all have the same data.
-type alike []byte
+const lostEntries, laterEntries = 5000, 10
 
-func (a alike) Entry(int) (kind uint8, data []byte, err error) { return 0, a, nil }
-
-const packedEntries, laterEntries = 5000, 10
-
-// readWhileFailing reads a packed segment and some later entries, while the first reads of the packed file fail.
+// readWhileFailing reads a closed segment and some later entries, while its file is missing for the first reads.
 // It returns how many entries were given up, and how many reads failed.
 func readWhileFailing(t *testing.T, mostFailures int) (givenUp, failures int) {
 	files, data := memdisk.New(1), []byte("data")
-	dir := testkit.Must(datadir.Open(datadir.Options{FS: files, Path: "/replica", Segments: seglog.Options{
-		SegmentBytes: 1 << 20, Unpack: func(packed []byte) (seglog.Unpacked, error) { return alike(packed), nil },
-	}}))
-	for index := uint64(1); index <= packedEntries+laterEntries; index++ {
+	dir := testkit.Must(datadir.Open(datadir.Options{FS: files, Path: "/replica", Segments: seglog.Options{SegmentBytes: 1 << 20}}))
+	for index := uint64(1); index <= lostEntries+laterEntries; index++ {
 		e := seglog.Entry{Index: index, Term: 1, Data: data}
-		if index == packedEntries {
+		if index == lostEntries {
 			e.Data = make([]byte, 1<<20) // which closes the segment
 		}
 		testkit.Check(t, dir.Log.Append([]seglog.Entry{e}))
 	}
 	testkit.Check(t, dir.Log.Sync())
-	testkit.Check(t, dir.Log.Pack(dir.Log.Segments()[0], data))
 	files.SetHook(func(op memdisk.Op, path string) error {
-		if op != memdisk.OpRead || strings.HasSuffix(path, ".seg") || failures == mostFailures {
+		if op != memdisk.OpOpen || !strings.Contains(path, "0000000000000001-") || failures == mostFailures {
 			return nil
 		}
 		failures++
-		return syscall.EIO
+		return fs.ErrNotExist
 	})
 	all := 0
 	readCutEntries(dir, 0, 0, dir.Log.LastIndex(), func(e CutEntry) bool {
@@ -77,14 +71,14 @@ func readWhileFailing(t *testing.T, mostFailures int) (givenUp, failures int) {
 		}
 		return true
 	})
-	if all != packedEntries+laterEntries {
+	if all != lostEntries+laterEntries {
 		t.Errorf("the cut has %d entries", all)
 	}
 	return givenUp, failures
 }
 
 func TestBug1190ADamagedFileIsNotReadAgainForEachOfItsEntries(t *testing.T) {
-	if givenUp, failures := readWhileFailing(t, math.MaxInt); givenUp != packedEntries || failures > 30 {
+	if givenUp, failures := readWhileFailing(t, math.MaxInt); givenUp != lostEntries || failures > 30 {
 		t.Errorf("%d entries were given up, after %d failed reads", givenUp, failures)
 	}
 }
@@ -94,5 +88,30 @@ func TestP1ADiskThatFailsForAMomentDoesNotCostAWholeFile(t *testing.T) {
 		if givenUp, failures := readWhileFailing(t, most); failures != most || givenUp > min(failures/2, 1) {
 			t.Errorf("%d entries were given up, after %d failed reads", givenUp, failures)
 		}
+	}
+}
+
+// lookingBack needs the three entries before any other.
+type lookingBack struct{ App }
+
+func (lookingBack) DefinedFrom(index uint64) uint64 { return index - 3 }
+
+func TestACutBeginsWithTheEntriesThatDefineItsOwn(t *testing.T) {
+	dir := testkit.Must(datadir.Open(datadir.Options{FS: memdisk.New(1), Path: "/replica"}))
+	for index := uint64(1); index <= 10; index++ {
+		testkit.Check(t, dir.Log.Append([]seglog.Entry{{Index: index, Term: 1, Data: []byte("data")}}))
+	}
+	testkit.Check(t, dir.Log.Sync())
+	s := New(Config{Dir: dir, App: lookingBack{}, View: func() (v upkeep.View) {
+		v.State, v.Given.Index, v.Durable = new(datadir.State), 10, 10
+		return v
+	}})
+	_, entries := s.entries(Cut{Kept: 8, Committed: 10})
+	indexes := map[bool][]uint64{}
+	for e := range entries {
+		indexes[e.Earlier] = append(indexes[e.Earlier], e.Index)
+	}
+	if !slices.Equal(indexes[true], []uint64{6, 7, 8}) || !slices.Equal(indexes[false], []uint64{9, 10}) {
+		t.Errorf("the earlier entries are %v, and the cut's %v", indexes[true], indexes[false])
 	}
 }

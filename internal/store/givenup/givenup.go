@@ -33,12 +33,16 @@ type App interface {
 	// the loop, with those entries and any others that have yet to be applied. That function saves parts for the new life to propose
 	// again: at least one, and no more once save has failed. It returns a note of what the new life must not forget.
 	GiveUp(earlierNote []byte) func(entries iter.Seq[CutEntry], save func(part []byte) bool) (note []byte)
+	// DefinedFrom returns the first entry that the App must read in order to understand those from index on.
+	DefinedFrom(index uint64) uint64
 }
 
 // CutEntry is a committed entry of the life that a recovery ends. An entry that cannot be read has a term and no data.
 type CutEntry struct {
-	Term uint64
-	Data []byte
+	Index, Term uint64
+	Data        []byte
+	// Earlier is true if the entry is given only so that later ones can be understood.
+	Earlier bool
 	// Applied is true if the App's state includes the entry.
 	Applied bool
 	// Part is true if Data is not an entry, but a part that was saved with the earlier note. Parts come after all entries.

@@ -22,7 +22,7 @@ func (c *Core) admit(d *draft.Draft, s *Session, hello *wire.Hello, by string) e
 	if err != nil {
 		return err
 	}
-	s.head, s.seat = seat.Producer, seat
+	s.head, s.seat, s.epochs = seat.Producer, seat, len(d.Head.Epochs(hello.Host))
 	s.account = flow.NewAccount(s, s.head)
 	c.join(s)
 	c.term.watchSession(s, d.Now)

@@ -10,7 +10,7 @@ import (
 )
 
 // Checker does the part of checking one producer's messages that needs no shared state, which is
-// all the work done per event. It is safe for concurrent use.
+// all the work done per event. It is safe for concurrent use, but Check takes messages only in their order.
 type Checker struct {
 	batches checked.Checker
 	// Reserve, if set, is the store's. One batch must not overrun a small store, so a block
@@ -25,6 +25,9 @@ type Checker struct {
 func NewChecker(p event.Producer, window time.Duration) Checker {
 	return Checker{batches: checked.NewChecker(p, window)}
 }
+
+// Resume prepares for the messages of a session whose welcome is being sent. It may be called off the loop.
+func (c Checker) Resume(s *Session) { c.batches.Resume(s.generation) }
 
 // Message is a message from a host that has been through Check.
 type Message struct {
@@ -47,12 +50,20 @@ func (c Checker) Check(up *wire.Up) Message {
 }
 
 // CheckSmall is Check for a caller that cannot wait. If it returns false, the message needs Check.
+// Otherwise call Pass once the message is known to be the next.
 func (c Checker) CheckSmall(up *wire.Up) (m Message, ok bool) {
 	if m = checkHead(up); m.err != nil || up.Batch == nil {
 		return m, true
 	}
 	m.batch = c.batches.ReceiveSmall(up.Batch, c.limits())
 	return m, m.batch != nil
+}
+
+// Pass follows CheckSmall.
+func (c Checker) Pass(m Message) {
+	if m.batch != nil {
+		c.batches.Pass(m.batch)
+	}
 }
 
 func (c Checker) limits() checked.Limits {

@@ -82,6 +82,8 @@ type Config struct {
 // Core implements consensus.App.
 type Core struct {
 	cfg Config
+	// capacity is what SetCapacity gave, or zero.
+	capacity int64
 	// id is the identity that Restore gave, with Published raised by any applied correction.
 	id consensus.Identity
 	// applied is the state after the entry at index.
@@ -130,6 +132,8 @@ type leaderTerm struct {
 	rivalry   rivalry
 	drops     dropper
 	cutter    cutter
+	// nextFrontierAt is the earliest time at which the leader looks again for producers that the frontier may pass.
+	nextFrontierAt time.Duration
 
 	// Each session with queued batches is in ready, in order of arrival, or in deferred if its next batch was
 	// backlog or held back at the last look. queuedBytes is the size of all queued batches.

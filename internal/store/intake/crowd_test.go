@@ -63,15 +63,24 @@ var stalls = map[string]func(c *crowd, i int, h *host) *wire.Up{
 		}
 		return c.live(i, h)
 	},
-	"no bound rises": func(_ *crowd, _ int, h *host) *wire.Up { return &wire.Up{Batch: h.batch(t0, h.rig.now.Wall)} },
-	"all have backlog": func(c *crowd, _ int, h *host) *wire.Up {
-		up := &wire.Up{Report: &wire.Report{SavedSeq: uint64(h.seq) + 100, BacklogBytes: 20 << 10}}
-		if h.last.GetCredit() > 0 {
-			up.Batch = h.batch(t0, c.now.Wall)
-			up.Batch.Backlog = true
+	"no bound rises":   func(_ *crowd, _ int, h *host) *wire.Up { return &wire.Up{Batch: h.batch(t0, h.rig.now.Wall)} },
+	"all have backlog": (*crowd).backlog,
+	"all have grants and backlog": func(c *crowd, i int, h *host) *wire.Up { // bug 1142
+		up := c.backlog(i, h)
+		if h.last.GetGrants().GetChanges() == 0 {
+			up.Grants = &wire.GrantChange{Asks: []string{"t"}, Releases: []string{wire.AllTenants}}
 		}
 		return up
 	},
+}
+
+func (c *crowd) backlog(_ int, h *host) *wire.Up {
+	up := &wire.Up{Report: &wire.Report{SavedSeq: uint64(h.seq) + 100, BacklogBytes: 20 << 10}}
+	if h.last.GetCredit() > 0 {
+		up.Batch = h.batch(t0, c.now.Wall)
+		up.Batch.Backlog = true
+	}
+	return up
 }
 
 // These make TestAStallAddsLittleToTheLeadersWork run one crowd, for another process that counts its statements.
@@ -125,7 +134,7 @@ func TestAStallAddsLittleToTheLeadersWork(t *testing.T) {
 		return float64(statements(t, binary, stall, settled+1) - statements(t, binary, stall, settled))
 	}
 	// Each limit is about a quarter of a steady second above what the stall takes.
-	mostTimes := map[string]float64{"one host is away": 1.25, "half are away": 1, "no bound rises": 1.25, "all have backlog": 2}
+	mostTimes := map[string]float64{"one host is away": 1.25, "half are away": 1, "no bound rises": 1.25, "all have backlog": 2, "all have grants and backlog": 3.25}
 	steady := work("")
 	for name := range stalls {
 		times := work(name) / steady

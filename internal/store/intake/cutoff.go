@@ -140,7 +140,11 @@ func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 	switch h := v.Explain(s.applied); {
 	case h.Reason == cell.Healthy:
 		return awaited
-	case t.head.Passes(p), t.cutter.jammed && c.heldBack(s):
+	case t.cutter.jammed && c.heldBack(s):
+		return away
+	case h.Cause == cell.CauseStoreFull: // even if it has been passed, or the bills would go on with no host
+		return awaited
+	case t.head.Passes(p):
 		return away
 	case t.drops.watch.Excused(now.Boot):
 		return awaited
@@ -159,17 +163,14 @@ func (c *Core) isGone(p *ledger.Producer, now clock.Now) bool {
 	if t.drops.watch.Excused(now.Boot) || len(t.greetings[p.Host]) > 0 {
 		return false
 	}
-	var quietFrom time.Duration
-	if at := t.presence[p.Producer]; at.journalAtWork(now) {
+	at := t.presence[p.Producer]
+	if at.journalAtWork(now) {
 		return true
-	} else if at != nil {
-		quietFrom = at.quietFrom
-		for _, s := range at.sessions {
-			quietFrom = max(quietFrom, s.quietFrom())
-		}
 	}
+	quietFrom := at.silentFrom()
 	if quietFrom <= t.cutter.troubledAt { // the host may have left this leader, and be trying other replicas
-		return now.Boot >= max(quietFrom, t.began, t.woke)+max(searchTime+passAfter, flow.ReconnectTime(len(t.head.Minimum())))
+		from := max(quietFrom, t.began, t.woke)
+		return now.Boot >= max(from+searchTime+passAfter, t.searchEnds(from))
 	}
 	return now.Boot >= quietFrom+passAfter
 }

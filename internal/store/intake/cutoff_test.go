@@ -306,13 +306,92 @@ func TestRetentionKeepsTheWindowsWhoseLateEventsABillerHasYetToBill(t *testing.T
 func TestAFullStoreThatOnlyACloseCanFreePassesTheHostsThatWaitForRoom(t *testing.T) {
 	r, hosts := newCutoffRig(t, 1)
 	r.leader.cfg.Retain = time.Second
-	r.keepUp(3*time.Second, hosts...)
+	r.keepUp(30*time.Second, hosts...)
 	r.space = 0
 	hosts[0].send(r.now.Wall, r.now.Wall)
 	r.keepUp(5*time.Second, hosts...)
 	r.wantPassed()
 	r.billerAt(1)
 	r.keepUp(2*time.Second, hosts...)
+	r.wantPassed(hosts[0])
+}
+
+// keepBilling is keepUp, with a biller that reads everything and closes every window that is cut.
+func (r *rig) keepBilling(d time.Duration, hosts ...*host) {
+	for ; d > 0; d -= time.Second {
+		r.keepUp(time.Second, hosts...)
+		r.billerAt(r.index)
+	}
+}
+
+func TestBug3860AFullStoreThatNoCloseCanFreePassesNoHealthyHost(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	here, away := hosts[0], hosts[1]
+	r.leader.cfg.Retain = time.Second
+	r.keepBilling(20*time.Second, hosts...)
+	left := r.now.Wall
+	here.send(left, left)
+	away.send(left)
+	r.keepBilling(5*time.Second, here)
+	away = r.connect(away.again())
+	r.space = 0
+	away.sendBacklog(1<<20, left, left)
+	here.send(r.now.Wall, r.now.Wall)
+	for range 10 {
+		away.up(&wire.Up{Report: &wire.Report{SavedSeq: 1 << 20, BacklogBytes: 1 << 20}})
+		r.keepBilling(time.Second, here)
+	}
+	r.wantPassed(away)
+}
+
+func TestBug3860TheCutoffStandsOnceAFullStoresCloseIsMade(t *testing.T) {
+	r, hosts := newCutoffRig(t, 1)
+	r.leader.cfg.Retain = time.Second
+	r.keepUp(30*time.Second, hosts...)
+	r.billerAt(1)
+	r.space = 0
+	hosts[0].send(r.now.Wall, r.now.Wall)
+	r.keepUp(5*time.Second, hosts...)
+	r.wantPassed(hosts[0])
+	r.keepBilling(time.Second, hosts...)
+	cutoff := r.follower.applied.Cutoff()
+	if r.keepBilling(5*time.Second, hosts...); r.follower.applied.Cutoff() != cutoff {
+		t.Fatalf("the cutoff has gone on from %v to %v with no host", cutoff, r.follower.applied.Cutoff())
+	}
+}
+
+// A crowd that is still arriving may have a healthy host behind it.
+func TestALargeCellsNewLeaderWaitsOnlyWhileHostsArrive(t *testing.T) {
+	testkit.Slow(t)
+	r, hosts := newDropRig(t), make([]*host, 8000)
+	for i := range hosts {
+		hosts[i] = r.dial(newHello(fmt.Sprint("h", i), "journal"))
+	}
+	r.settle()
+	keepUp := func(d time.Duration, hosts []*host) {
+		for ; d > 0; d -= 500 * time.Millisecond {
+			r.keepUp(100*time.Millisecond, hosts...)
+			r.run(400 * time.Millisecond)
+		}
+	}
+	failOver := func(late int) {
+		r.failOver()
+		for i := late; i < len(hosts); i++ {
+			hosts[i] = r.dial(hosts[i].again())
+		}
+		r.settle()
+	}
+	keepUp(time.Second, hosts)
+	const stragglers = 12
+	failOver(stragglers)
+	for i := stragglers - 1; i >= 0; i-- {
+		keepUp(500*time.Millisecond, hosts[i+1:])
+		hosts[i] = r.connect(hosts[i].again())
+	}
+	keepUp(time.Second, hosts)
+	r.wantPassed()
+	failOver(1)
+	keepUp(5500*time.Millisecond, hosts[1:])
 	r.wantPassed(hosts[0])
 }
 

@@ -18,7 +18,7 @@ const connectWithin = 2 * time.Second
 func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
 	from, to := t.head.Frontier(window), min(entryClock, t.cellClock).Window(window)
-	if to <= from || !t.head.FrontierMayRise() {
+	if to <= from || !t.head.FrontierMayRise() || now.Boot < t.nextFrontierAt {
 		return event.Unset
 	}
 	passed := 0
@@ -29,6 +29,8 @@ func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 		}
 		passed++
 	}
+	// After an outage thousands are passed. To judge them for each entry would leave the loop no time for their backlogs.
+	t.nextFrontierAt = now.Boot + time.Duration(passed)*chooseEach
 	if passed == len(t.head.Minimum()) { // no host vouches for the time
 		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag).Window(window)
 	}

@@ -69,7 +69,7 @@ func TestP1ALifeThatWentBackWaitsForTheHostsThatEnrolledSince(t *testing.T) {
 func (r *rig) cut(from, intact, to int, applied bool) iter.Seq[consensus.CutEntry] {
 	var entries []consensus.CutEntry
 	for i := from; i < to; i++ {
-		e := consensus.CutEntry{Term: r.log[i].Term, Applied: applied}
+		e := consensus.CutEntry{Index: uint64(i + 1), Term: r.log[i].Term, Applied: applied}
 		if i >= intact {
 			e.Data = testkit.Must(proto.Marshal(r.log[i]))
 		}
@@ -138,7 +138,11 @@ func (r *rig) damaged(step func()) (goBack func(applied bool)) {
 			r.check(survivor.Restore(r.id, 0, anchor))
 		}
 		var all [][]byte
-		r.givenUp = survivor.GiveUp(nil)(r.cut(kept, intact, len(r.log), applied), func(part []byte) bool {
+		earlier := slices.Collect(r.cut(0, 0, kept, true))
+		for i := range earlier {
+			earlier[i].Earlier = true
+		}
+		r.givenUp = survivor.GiveUp(nil)(slices.Values(slices.AppendSeq(earlier, r.cut(kept, intact, len(r.log), applied))), func(part []byte) bool {
 			all = append(all, part)
 			return true
 		})

@@ -48,13 +48,8 @@ func (c *Core) billedAhead() event.Time {
 }
 
 // countPassed counts the producers behind billedAhead, until their allowances add up to mostBytesPerSecond.
-func (c *Core) countPassed() (n int) {
-	for range c.term.head.Behind(c.billedAhead()) {
-		if n++; n*passedBytesPerSecond >= mostBytesPerSecond {
-			break
-		}
-	}
-	return n
+func (c *Core) countPassed() int {
+	return c.term.head.CountBehind(c.billedAhead(), mostBytesPerSecond/passedBytesPerSecond)
 }
 
 func (c *Core) reachesPastHorizon(b *checked.Batch) bool {
@@ -65,7 +60,7 @@ func (c *Core) reachesPastHorizon(b *checked.Batch) bool {
 // watermark may be waiting for in turn.
 func (c *Core) tooFarAhead(s *Session) bool {
 	switch {
-	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]) || c.mayPrecedeHolder(s):
+	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]) || c.mayPrecedeHolder(s) && !c.wouldOverfill(s):
 		return false
 	case c.holdsWindow(s.head.Bound):
 		awaited := slices.ContainsFunc(s.queue, func(b *checked.Batch) bool { return c.holdsWindow(b.Earliest) })
@@ -79,6 +74,14 @@ func (c *Core) tooFarAhead(s *Session) bool {
 // finish an adoption or a recovery before turning to the holder. And a journal ships its own epoch only after another's.
 func (c *Core) mayPrecedeHolder(s *Session) bool {
 	return s.head.State == wire.State_STATE_FENCED || c.term.head.Unconfirmed() || !s.owns()
+}
+
+// wouldOverfill reports whether s is leaving, and the backlogs that hosts have reported would not fit behind its next batch.
+// The store would then fill for good, so it is better to wait. The backlogs are taken to be up to twice as dense as their mean.
+func (c *Core) wouldOverfill(s *Session) bool {
+	t, windows := c.term, s.queue[0].Windows
+	share := windows[len(windows)-1].Start.Sub(t.head.Watermark()).Seconds() / t.cellClock.Sub(t.head.Watermark()).Seconds()
+	return s.head.State == wire.State_STATE_FENCED && !t.head.Unconfirmed() && min(2*share, 1)*t.backlog.Reported() > float64(t.free-t.reserve)
 }
 
 // boundPatience is more than a host that has just returned takes to raise its bound.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -46,6 +47,50 @@ func TestEventsFarAheadOfTheWatermarkWaitOnlyInASmallStoreWithShortRetention(t *
 			live.wantLanded(2)
 		})
 	}
+}
+
+func TestBug3861AHostThatLeavesWaitsIfTheKnownBacklogsCouldNotFollowIt(t *testing.T) {
+	for name, fits := range map[string]bool{"they fit": true, "they do not": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newShortRig(t)
+			returning, leaving := r.enrol("returning"), r.enrol("leaving")
+			returning.send(at(10 * time.Second))
+			leaving.send(at(12 * time.Second))
+			r.run(10 * time.Second)
+			r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Fence(leaving.id, "op", done, now) }))
+			backlog, want := uint64(2*r.space), event.Seq(0)
+			if fits {
+				backlog, want = uint64(r.space/4), 1
+			}
+			returning.up(&wire.Up{Report: &wire.Report{BacklogBytes: backlog}})
+			r.settle()
+			leaving.send(at(20*time.Second), at(20*time.Second))
+			r.settle()
+			leaving.wantLanded(want)
+			returning.up(&wire.Up{Batch: returning.batch(at(18 * time.Second)), Report: &wire.Report{BacklogBytes: backlog / 10}})
+			r.settle()
+			leaving.wantLanded(1)
+		})
+	}
+}
+
+func TestBug2416AnAdoptionEndsBeforeTheNextBeginsThoughTheReturnIsLargerThanTheStore(t *testing.T) {
+	r := newShortRig(t)
+	dead, returning, adopted := r.enrol("dead"), r.enrol("returning"), r.enrol("adopted")
+	r.leader.Close(dead.session)
+	returning.send(at(12 * time.Second))
+	adopted.send(at(12 * time.Second))
+	r.run(10 * time.Second)
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Fence(adopted.id, "op", done, now) }))
+	returning.up(&wire.Up{Report: &wire.Report{BacklogBytes: uint64(2 * r.space)}})
+	r.settle()
+	adopted.send(at(20*time.Second), at(20*time.Second))
+	r.run(10 * time.Second)
+	var wrong error
+	if r.follower.applied.Producer(adopted.id).Seq == 0 {
+		wrong = errors.New("the adoption waits for the next one")
+	}
+	testkit.KnownBug(t, 2416, wrong)
 }
 
 func TestABlockThatSpansAnAbsenceLandsOnlyUpToTheHorizon(t *testing.T) {

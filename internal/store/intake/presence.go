@@ -87,6 +87,17 @@ func (at *presence) leave(s *Session) {
 	}
 }
 
+// silentFrom is when the producer's silence begins to count, or zero if it has not been heard in this term. at may be nil.
+func (at *presence) silentFrom() (from time.Duration) {
+	if at == nil {
+		return 0
+	}
+	for _, s := range at.sessions {
+		from = max(from, s.quietFrom())
+	}
+	return max(from, at.quietFrom)
+}
+
 func (s *Session) owns() bool { return s.seat.Role == wire.Role_ROLE_OWNER }
 
 func (s *Session) silent(now clock.Now) bool { return now.Boot >= s.pulse.SilentAt() }

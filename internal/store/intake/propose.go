@@ -51,9 +51,11 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	t.pile, t.passed = c.measurePile(), c.countPassed()
 	c.tick(p.RoundTrip, now)
 	c.doubtSilences(now)
+	c.endGenerations(now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
 		data = c.build(p, now)
 		t.recent[0] += int64(len(data))
+		t.lap.bytes += int64(len(data))
 	}
 	t.backlog.Grant(c.getsNoCredit, func(s *Session) { c.tell(s, nil, now) }, now)
 	return data, t.burst.Gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || t.backlog.Wanted()) || len(t.requests) > 0
@@ -204,6 +206,9 @@ func (c *Core) take(d *filling, s *Session) {
 		return
 	}
 	err := checkFits(b, s)
+	if err == nil {
+		err = c.term.checkNumbered(b, s)
+	}
 	if err == nil {
 		err = b.Granted(d.Head, p)
 	}

@@ -20,8 +20,12 @@ func (c *Core) keepFor(retain time.Duration, now clock.Now) uint64 {
 	if c.appliedAt == 0 {
 		c.appliedAt = now.Boot
 	}
-	return c.applied.Keep(retain - max(0, now.Boot-c.appliedAt))
+	keep := min(c.applied.Keep(retain-max(0, now.Boot-c.appliedAt)), c.index)
+	return c.DefinedFrom(keep)
 }
+
+// DefinedFrom implements consensus.App.
+func (c *Core) DefinedFrom(index uint64) uint64 { return c.applied.DefinedFrom(index) }
 
 // History implements consensus.App. With no registered reader nothing shows what has been billed, so no history gives way.
 func (c *Core) History(first uint64, now clock.Now) consensus.History {
@@ -51,9 +55,9 @@ func (*Core) Pins(data []byte) uint64 {
 // Awaited implements consensus.App. With no registered reader, nothing shows what has been read.
 func (c *Core) Awaited() uint64 {
 	if len(c.applied.Readers()) == 0 {
-		return c.applied.Keep(c.cfg.Retain)
+		return c.DefinedFrom(c.applied.Keep(c.cfg.Retain))
 	}
-	return c.applied.Keep(0)
+	return c.DefinedFrom(c.applied.Keep(0))
 }
 
 // Replay implements consensus.App.

@@ -29,6 +29,20 @@ func TestEntriesAgeWhileFullDisksKeepNewOnesOut(t *testing.T) {
 	}
 }
 
+// The ledger marks an entry only once a second, and a full disk can keep the next mark out for good.
+func TestBug4200TheEntriesAfterTheLastMarkAgeToo(t *testing.T) {
+	r := newRig(t)
+	for range 10 {
+		r.run(300 * time.Millisecond)
+		restarted := New(Config{Retain: time.Hour})
+		r.check(restarted.Restore(r.id, r.index, r.follower.Checkpoint()))
+		after := func(d time.Duration) uint64 { return restarted.Keep(clock.Now{Boot: time.Minute + d}) }
+		if young, old := after(0), after(time.Hour+time.Millisecond); young > 1 || old != r.index {
+			t.Fatalf("of %d entries it keeps those from %d, then %d", r.index, young, old)
+		}
+	}
+}
+
 func TestARestartedReplicaAgesItsEntriesAndSeesTheReadersInThoseItHasNotApplied(t *testing.T) {
 	r := newRig(t)
 	r.run(5 * time.Second)

@@ -152,6 +152,7 @@ type host struct {
 	id      event.Producer
 	seq     event.Seq
 	sum     event.Sum
+	sandbox string // in the place of "s", if set
 	welcome *wire.Welcome
 	last    *wire.Down // with a standing
 	refusal *wire.Refusal
@@ -208,7 +209,7 @@ func (h *host) batch(bound event.Time, times ...event.Time) *wire.Batch {
 	if len(times) > 0 {
 		var events event.Builder
 		for _, t := range times {
-			events.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: t})
+			events.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: cmp.Or(h.sandbox, "s"), Time: t})
 		}
 		h.sum, h.seq = h.sum.After(h.seq+1, events.Fingerprints(nil)), h.seq+event.Seq(len(times))
 		b.Sum, b.Block = uint64(h.sum), block.Append(nil, &events.Columns)

@@ -56,6 +56,9 @@ func newRivalry() rivalry {
 	return rivalry{watches: map[string]*watch{}, reminders: map[string]int{}}
 }
 
+// Only a welcome tells a journal to wait for another.
+var errForgottenIsBack = errors.New("a journal of the host that the recovered cell had forgotten is back, and may have billed events")
+
 var errUnwatched = errors.New("another journal of the host has landed events whose ids this one has not read")
 
 // admitAmongRivals refuses a batch that may have a repeat, and otherwise notes that it lands.
@@ -64,6 +67,11 @@ func (c *Core) admitAmongRivals(d *draft.Draft, s *Session, b *checked.Batch) er
 		return nil
 	}
 	r, p := &c.term.rivalry, s.head
+	if d.Cell.Recovered() && len(d.Head.Epochs(p.Host)) > s.epochs && slices.ContainsFunc(d.Head.Members(p.Host), func(other *ledger.Producer) bool {
+		return other.Epoch != p.Epoch && other.Bound < d.Cell.Published.Window(d.Cell.Window)
+	}) {
+		return errForgottenIsBack
+	}
 	w := r.watches[p.Host]
 	unread, err := r.unread(d, s, b)
 	if err != nil {

@@ -313,3 +313,40 @@ func TestP6KeptEventsHoldTheWatermarkUntilTheyAreDeclaredLostToo(t *testing.T) {
 		t.Error("the watermark stays")
 	}
 }
+
+// The damage takes the second of three numbered events. The third was defined either before the damage or in it.
+func TestP1ANumberedEventIsSalvagedUnlessTheDamageHasItsDefinitions(t *testing.T) {
+	for _, definedBefore := range []bool{true, false} {
+		r, n := numberingRig(t)
+		if !definedBefore {
+			n.sandbox = "new"
+		}
+		saved := r.now.Wall
+		goBack := r.damaged(func() { n.land(n.next()) })
+		n.land(n.next())
+		r.settle()
+		end := len(r.log)
+
+		goBack(true)
+		h := r.connect(n.again())
+		h.sandbox = n.sandbox
+		h.send(saved, saved)
+		r.settle()
+		r.leader.Close(h.session)
+		r.run(5 * time.Second)
+		want := []string{"1:2", "1:3"}
+		if !definedBefore {
+			want = want[:1]
+		}
+		if got := r.landedSince(end); !slices.Equal(got, want) {
+			t.Errorf("%v have landed, want %v", got, want)
+		}
+		for _, e := range r.log[end:] {
+			for _, b := range e.Batches {
+				if b.Count > 0 {
+					r.check(block.Decode(b.Block, new(event.Columns)))
+				}
+			}
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/checked"
@@ -48,8 +49,12 @@ type Session struct {
 	head     *ledger.Producer
 	presence *presence
 	seat     enrol.Seat
+	// epochs is how many its host had then.
+	epochs int
 	// applied is the producer's row in the applied ledger. It is nil until the welcome.
 	applied *ledger.Producer
+	// generation is the producer's as of the welcome, and never changes afterwards.
+	generation generation.State
 	// challenges has the entry in which each other run first asked for the session's epoch.
 	challenges map[runs.ID]uint64
 
@@ -181,6 +186,8 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	s.seat.Findings, s.elsewhere = nil, c.landedElsewhere(p)
 	s.welcomedAt, s.welcomeTime = w.Landed, now.Boot
 	s.noteUnreadAtWelcome(p.Epoch)
+	s.generation = c.applied.Generation(p)
+	w.DefinedBytes, w.DefinedCrc = s.generation.Bytes, s.generation.CRC
 	c.tellOfJam(s, w, now)
 	c.tell(s, w, now)
 	if len(w.Stranded)+len(w.Others) > 0 && c.mayNowInherit(s) {
@@ -195,6 +202,9 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		return
 	case s.applied == nil:
 		c.refuse(s, wire.RefusalKind_REFUSAL_DENIED, errors.New("a message came before the welcome"))
+		return
+	case errors.Is(m.err, checked.ErrNeedsOrdinary):
+		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, m.err)
 		return
 	case m.err != nil:
 		c.refuse(s, wire.RefusalKind_REFUSAL_BAD_BATCH, m.err)
@@ -295,8 +305,8 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 			PaceMs: uint32(pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
 			StrideMs: uint32(c.term.schedule.Stride().Milliseconds()), Hosts: uint32(len(c.applied.Minimum())), Term: c.term.number,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
-			EndedLives: c.endedLives(),
-			Unheard:    s.silent(now) && !c.term.drops.watch.Excused(now.Boot),
+			EndedLives: c.endedLives(), GenerationMs: uint32(c.generationLifeOf(s).Milliseconds()),
+			Unheard: s.silent(now) && !c.term.drops.watch.Excused(now.Boot),
 		})
 	}
 }

@@ -30,8 +30,6 @@ const (
 	searchTime = 2500 * time.Millisecond
 	// A host that a new leader has yet to hear is spared until arrivalGap after another such host has found the leader.
 	arrivalGap = time.Second
-	// longestGrace limits a new leader's grace. These hosts back off for less time than others do, and arrivalGap covers a slow crowd.
-	longestGrace = 7 * time.Second
 )
 
 // dropper is what a leader keeps for dropping silent hosts. Its times are boot times.
@@ -41,6 +39,8 @@ type dropper struct {
 	offers []*Session
 	// lastArrival is when this leader last heard, for the first time, a producer that it could already drop.
 	lastArrival time.Duration
+	// lastReturn is when it last had a hello from any producer that had been silent.
+	lastReturn time.Duration
 	// late counts the hosts that have broken a long silence since lateSince.
 	late      int
 	lateSince time.Duration
@@ -91,6 +91,9 @@ func (c *Core) acceptOffers(d *draft.Draft) {
 // heardHello counts a hello as word from its journal's epoch, even if the hello will be refused. s is nil if it has no session.
 func (t *leaderTerm) heardHello(hello *wire.Hello, s *Session, now clock.Now) {
 	for _, p := range t.head.Members(hello.GetHost()) {
+		if from := t.presence[p.Producer].silentFrom(); from == 0 || now.Boot-from >= flow.SilentAfter {
+			t.drops.lastReturn = now.Boot
+		}
 		if t.head.FenceAfter(p) == 0 || !speaksFor(hello, p) {
 			continue
 		}
@@ -132,10 +135,16 @@ func (t *leaderTerm) heardAfter(quietFrom time.Duration, now clock.Now) {
 // overloaded notes that the leader is behind, or has no room for some host. Any host's silence may then be the leader's fault.
 func (t *leaderTerm) overloaded(now clock.Now) { t.drops.watch.Excuse(now.Boot + catchUpTime) }
 
+// searchEnds is when every healthy host that began to look for the leader at a time has found it. A large cell needs longer
+// than one host's search only if its hosts are a crowd, and then they are still arriving.
+func (t *leaderTerm) searchEnds(from time.Duration) time.Duration {
+	return min(from+flow.ReconnectTime(len(t.head.Minimum())), max(from+searchTime+passAfter, t.drops.lastReturn+arrivalGap))
+}
+
 // doubtSilences excuses a leader that is new, has just woken, or is falling behind.
 func (c *Core) doubtSilences(now clock.Now) {
 	t := c.term
-	t.drops.watch.Excuse(max(t.began, t.woke) + min(flow.ReconnectTime(len(t.head.Minimum())), longestGrace))
+	t.drops.watch.Excuse(t.searchEnds(max(t.began, t.woke)))
 	if c.fallingBehind(now) {
 		t.overloaded(now)
 	}
@@ -182,11 +191,7 @@ func (c *Core) lookAtSilence(p *ledger.Producer, now clock.Now) time.Duration {
 	if at.greeter != nil || c.hasLapsed(p.Host) {
 		return now.Boot + limit/10
 	}
-	quietFrom := at.quietFrom
-	for _, s := range at.sessions {
-		quietFrom = max(quietFrom, s.quietFrom())
-	}
-	listening := max(t.began, t.woke)
+	quietFrom, listening := at.silentFrom(), max(t.began, t.woke)
 	if spared := min(t.drops.watch.DoubtedUntil(), max(quietFrom, listening)+limit+longestDoubt); now.Boot < spared {
 		return spared
 	}

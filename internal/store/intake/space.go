@@ -34,6 +34,8 @@ type space struct {
 	free, reserve int64
 	recent        [2]int64 // bytes proposed since turnedAt, and in the spaceAge before it
 	turnedAt      time.Duration
+	ampleAt       time.Duration // when the room was last ample
+	lap           lap
 	pile          pile
 	passed        int // by countPassed
 }

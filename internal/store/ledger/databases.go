@@ -22,13 +22,14 @@ func (l *Ledger) BilledAtCutoff() bool {
 	return slices.ContainsFunc(l.databases, atCutoff)
 }
 
-// AwaitsCut reports whether such a database has closed every window that has been cut, and retention waits for a reader.
-// Only the next cut may then free any room.
+// AwaitsCut reports whether such a database has closed every window that has been cut, and its next close would free some of the log.
+// It would not if another reader holds the same entries, or the unsealed windows do.
 func (l *Ledger) AwaitsCut(retain, window time.Duration) bool {
 	caughtUp := func(d *wire.Database) bool {
 		return atCutoff(d) && event.Time(d.ClosedThrough) >= l.Cutoff().Window(window)
 	}
-	return slices.ContainsFunc(l.databases, caughtUp) && l.Keep(retain) < l.KeepWithoutReaders(retain)
+	afterCut := func(uint64) uint64 { return l.before(l.watermark.Window(window)) }
+	return slices.ContainsFunc(l.databases, caughtUp) && len(l.marks) > 0 && l.Keep(retain) < l.keep(retain, afterCut)
 }
 
 func (l *Ledger) closesAtCutoff(owner string) bool {

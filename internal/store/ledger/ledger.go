@@ -53,6 +53,7 @@ type Ledger struct {
 	watermark   event.Time
 	frontier    event.Time // Unset until it has been above the watermark
 	cutoff      cutoff
+	generations generations
 	clock       event.Time             // the latest that an entry gave
 	life        *wire.Life             // nil before the first entry
 	unconfirmed bool                   // recovered, and the producer table may be missing some
@@ -65,6 +66,7 @@ type Ledger struct {
 	readers     map[string]*wire.ReaderPosition
 	databases   []*wire.Database // it is replaced, and never changed
 	unprefixed  bool
+	amendments  []*wire.Amendment
 	droppedBy   string
 	marks       []*wire.LedgerMark
 	bills       Bills
@@ -121,6 +123,8 @@ func (l *Ledger) Control(c *wire.Control) error {
 		delete(l.readers, change.DeleteReader)
 	case *wire.Control_Database:
 		return l.keepDatabase(change.Database)
+	case *wire.Control_Amendment:
+		return l.keepAmendment(change.Amendment)
 	case *wire.Control_DroppedBy:
 		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:
@@ -134,6 +138,7 @@ func (l *Ledger) Control(c *wire.Control) error {
 			l.forgetBills(another)
 		}
 		l.forgetGrants()
+		l.EndGenerations(event.MaxTime + 1)
 	case *wire.Control_Bills:
 		l.takeBills(change.Bills)
 	case *wire.Control_Kept:
@@ -149,7 +154,7 @@ func (l *Ledger) Control(c *wire.Control) error {
 }
 
 // Close ends entry e, whose other steps have been taken. It counts e.Added, takes e.Frontier and e.Cutoff, advances the
-// watermark, and sets e's level, watermarks, cutoffs, cuts, sealed windows and losses.
+// watermark, and sets e's level, watermarks, cutoffs, cuts, lookback, sealed windows and losses.
 func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error {
 	if err := l.checkCutoff(e, window); err != nil {
 		return err
@@ -163,6 +168,7 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 	before := l.watermark
 	l.clock = max(l.clock, event.Time(e.CellClock))
 	l.mark(index, window)
+	e.Lookback = l.generations.close(index, l.clock)
 	switch {
 	case l.unconfirmed:
 	case len(l.minimum) > 0:
@@ -188,6 +194,7 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 	if err := l.takeLevel(&e.Entry); err != nil {
 		return err
 	}
+	l.generations.endWhile(func(b beginning) bool { return b.index < e.DefinedFrom(index) })
 	uncounted := uint64(e.Events)
 	for i := range e.Landings {
 		if err := l.Land(&e.Landings[i]); err != nil {
@@ -227,6 +234,7 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 	if err := l.Close(index, &own, window); err != nil {
 		return err
 	}
+	l.markLookback(index, e)
 	if own.WatermarkBefore != e.WatermarkBefore || own.Watermark != e.Watermark {
 		return fmt.Errorf("it moves the watermark from %d to %d, and the ledger from %d to %d",
 			e.WatermarkBefore, e.Watermark, own.WatermarkBefore, own.Watermark)

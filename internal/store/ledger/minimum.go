@@ -34,6 +34,21 @@ func (l *Ledger) Behind(t event.Time) iter.Seq[*Producer] {
 	}
 }
 
+// CountBehind returns how many producers Behind would yield, up to a limit.
+func (l *Ledger) CountBehind(t event.Time, limit int) (n int) {
+	if t <= l.watermark {
+		return 0
+	}
+	for _, bound := range l.bounds {
+		if bound < t {
+			if n++; n == limit {
+				break
+			}
+		}
+	}
+	return n
+}
+
 // yieldBetween yields the producers whose bounds are from one time and before another, and reports whether it has yielded all.
 func (l *Ledger) yieldBetween(from, to event.Time, yield func(*Producer) bool) bool {
 	var some boundHeap

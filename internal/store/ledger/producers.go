@@ -23,7 +23,8 @@ type Producer struct {
 	Bound    event.Time
 	Grants   Grants
 	naming
-	runEnds []*wire.Checksum // replaced and never changed
+	numbering numbering
+	runEnds   []*wire.Checksum // replaced and never changed
 	// inherited is its bound when a recovery began, until that is confirmed.
 	inherited event.Time
 	slot      int // its place in the minimum, until it leaves
@@ -88,6 +89,7 @@ func (l *Ledger) Land(b *entry.Landing) error {
 	if b.Count > 0 {
 		l.cutoff.landedBehind = l.cutoff.landedBehind || p.Bound < l.cutoff.at
 		p.noteRunEnds(b)
+		l.generations.follow(p, b)
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
 		limitRivals(p, members, p.Seq-event.Seq(b.Count))
 	}

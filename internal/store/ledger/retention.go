@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"math"
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -17,12 +21,19 @@ const (
 
 // Keep returns the first entry that retention must keep: the earliest that is younger than retain,
 // that a registered reader has not passed or may read again, or that has an event of an unsealed window.
+// A negative retain says that even the last entry is too old, marked or not. If nothing else needs an entry, Keep is then math.MaxUint64.
 func (l *Ledger) Keep(retain time.Duration) uint64 {
+	return l.keep(retain, func(index uint64) uint64 { return min(index, l.firstUnsealedAt(index)) })
+}
+
+// keep is Keep, with what a biller at the cutoff needs at its position.
+func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uint64 {
 	keep := l.KeepWithoutReaders(retain)
 	for _, r := range l.readers {
-		keep = min(keep, r.Index)
 		if l.closesAtCutoff(r.Owner) {
-			keep = min(keep, l.firstUnsealedAt(r.Index))
+			keep = min(keep, needs(r.Index))
+		} else {
+			keep = min(keep, r.Index)
 		}
 	}
 	return keep
@@ -31,15 +42,20 @@ func (l *Ledger) Keep(retain time.Duration) uint64 {
 // firstUnsealedAt returns an entry from before the windows that were unsealed at index, or index if no host was passed there.
 // A biller at the cutoff has closed those windows. But to bill their late events it may read them again, as waiting would not have to.
 func (l *Ledger) firstUnsealedAt(index uint64) uint64 {
-	const lead = 10 * time.Second // by which an event can land before its time
 	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > index })
 	for _, near := range l.marks[max(next-1, 0):min(next+1, len(l.marks))] {
 		if near.Unsealed != 0 {
-			after := sort.Search(len(l.marks), func(i int) bool { return event.Time(l.marks[i].Time).Add(lead) > event.Time(near.Unsealed) })
-			return min(index, l.marks[max(after-1, 0)].Index)
+			return l.before(event.Time(near.Unsealed))
 		}
 	}
 	return index
+}
+
+// before returns an entry that precedes every event from a time on. The ledger must have a mark.
+func (l *Ledger) before(from event.Time) uint64 {
+	const lead = 10 * time.Second // by which an event can land before its time
+	after := sort.Search(len(l.marks), func(i int) bool { return event.Time(l.marks[i].Time).Add(lead) > from })
+	return l.marks[max(after-1, 0)].Index
 }
 
 // KeepWithoutReaders is what Keep would be if no reader were registered.
@@ -51,10 +67,36 @@ func (l *Ledger) KeepWithoutReaders(retain time.Duration) uint64 {
 		}
 		keep = m.Index
 	}
+	if retain < 0 {
+		keep = math.MaxUint64
+	}
 	for _, w := range l.open {
 		keep = min(keep, w.FirstIndex)
 	}
 	return keep
+}
+
+// DefinedFrom returns an entry from which the log has every definition that a reader at index needs. It may be earlier than necessary, by one mark.
+func (l *Ledger) DefinedFrom(index uint64) uint64 {
+	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > index })
+	if next == 0 || l.marks[next-1].DefinedFrom == 0 {
+		return index
+	}
+	return min(index, l.marks[next-1].DefinedFrom)
+}
+
+// markLookback follows mark, for an entry that is applied.
+func (l *Ledger) markLookback(index uint64, e *entry.Entry) {
+	if last := &l.marks[len(l.marks)-1]; (*last).DefinedFrom == 0 && (e.Lookback > 0 || e.HasNumbered("")) {
+		*last = withDefinedFrom(*last, e.DefinedFrom(index))
+	}
+}
+
+// withDefinedFrom returns a copy, since snapshots share the marks.
+func withDefinedFrom(m *wire.LedgerMark, index uint64) *wire.LedgerMark {
+	m = proto.CloneOf(m)
+	m.DefinedFrom = index
+	return m
 }
 
 // Recent returns the earliest entry, from first on, that is known to be no older than limit, and its age. The age is zero if there is none.
@@ -81,6 +123,8 @@ func (l *Ledger) mark(index uint64, window time.Duration) {
 	for i := 1; i < len(all); i++ {
 		if i == len(all)-1 || all[i+1].Time-kept[len(kept)-1].Time > (now-all[i+1].Time)/markPrecision {
 			kept = append(kept, all[i])
+		} else if last := &kept[len(kept)-1]; (*last).DefinedFrom == 0 && all[i].DefinedFrom != 0 {
+			*last = withDefinedFrom(*last, all[i].DefinedFrom)
 		}
 	}
 	l.marks = kept

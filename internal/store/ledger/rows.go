@@ -37,10 +37,13 @@ func producerOf(p *wire.LedgerProducer) (*Producer, error) {
 	}, nil
 }
 
-// row encodes a producer that has left.
+// row encodes a producer that has left. It has no labels, since such rows are kept for ever.
 func (p *Producer) row() departed.Row {
 	stored := p.stored()
-	stored.Enrolled = proto.CloneOf(p.Enrolled)
+	stored.Enrolled, stored.Naming.Labels = proto.CloneOf(p.Enrolled), nil
+	if first := stored.Enrolled.Naming; first != nil {
+		first.Labels = nil
+	}
 	return intoRow(stored)
 }
 

@@ -20,9 +20,12 @@ type Snapshot struct {
 }
 
 // Snapshot returns the present state.
-func (l *Ledger) Snapshot() *Snapshot {
-	s := &Snapshot{rest: l.state(), departed: l.departed.Clone(), members: make([]*Producer, len(l.minimum))}
-	for i, p := range l.minimum {
+func (l *Ledger) Snapshot() *Snapshot { return l.SnapshotOf(l.minimum) }
+
+// SnapshotOf is Snapshot with only some of the producers that are in the minimum.
+func (l *Ledger) SnapshotOf(members []*Producer) *Snapshot {
+	s := &Snapshot{rest: l.state(), departed: l.departed.Clone(), members: make([]*Producer, len(members))}
+	for i, p := range members {
 		s.members[i] = new(*p)
 	}
 	return s

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -117,12 +118,19 @@ func (s *since) take(b *entry.Landing, watermark event.Time) error {
 	if s.landed || b.Count == 0 {
 		return nil
 	}
-	var columns event.Columns
-	if err := block.View(b.Block, &columns); err != nil {
-		return err
+	share, err := shareOf(b)
+	s.landed, s.seq, s.sum = true, b.FirstSeq-1, b.Sum-share
+	return err
+}
+
+// shareOf returns what a landing's events add to their producer's checksum.
+func shareOf(b *entry.Landing) (event.Sum, error) {
+	if h, err := generation.HeadOf(b.Block); err == nil {
+		return h.Share, nil
 	}
-	s.landed, s.seq, s.sum = true, b.FirstSeq-1, b.Sum-event.Sum(0).After(b.FirstSeq, columns.Fingerprints(nil))
-	return nil
+	var columns event.Columns
+	err := block.View(b.Block, &columns)
+	return event.Sum(0).After(b.FirstSeq, columns.Fingerprints(nil)), err
 }
 
 // reopen takes from a window what has been added to it.
@@ -163,7 +171,7 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 	l.losses = slices.DeleteFunc(u.losses, func(loss *wire.Loss) bool { return u.of(loss.Host, loss.Epoch).left })
 	l.marks = slices.DeleteFunc(slices.Clone(later.marks), func(m *wire.LedgerMark) bool { return m.Index > u.index })
 	if l.level >= cell.WitnessLevel {
-		l.databases, l.unprefixed = later.databases, later.unprefixed
+		l.databases, l.unprefixed, l.amendments = later.databases, later.unprefixed, later.Amendments()
 	}
 	l.readers = maps.Clone(later.readers)
 	for name, r := range l.readers {

@@ -1,7 +1,5 @@
-// Package pack rewrites a closed segment of live traffic so that it takes a fraction of the space.
-// A live batch holds a few events and repeats each sandbox's description. Joining a producer's
-// batches into large blocks stores that once. Every entry comes back with its events, so cursors hold.
-// Where sandboxes have too few events in one segment for that, the Packer makes a volume of many, in the form of package numbered.
+// Package pack reads the packed segments that releases up to 0.5 wrote. Such a segment has each producer's small
+// batches joined into large blocks. Every entry comes back with its events, so cursors hold.
 //
 //	packed    = version (1 byte) | sized(zstd(stream)) for each stream | producers | exceptions
 //	producers = count | for each: sized(host) | epoch | count | sized(block) for each
@@ -25,6 +23,9 @@ import (
 )
 
 const version = 1
+
+// maxEvents is the most events that a segment has joined.
+const maxEvents = 1 << 22
 
 var errMalformed = errors.New("the packed segment is malformed")
 

@@ -4,135 +4,58 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 // maxSearches is how many searches an open segment remembers its candidates for.
 const maxSearches = 16
 
-// Sieve spares the work of rebuilding the landings that are not wanted. In their place come
-// landings with nothing but a count, so every event keeps its offset. What they add to each window
-// is in the entry's left_out, so a reader can still check a manifest.
+// Sieve spares the work of rebuilding the landings that are not wanted. It gives entries as entry.Entry.Sift does.
 func Sieve(wanted entry.Wanted, window time.Duration) seglog.Sieve {
-	return func(u seglog.Unpacked, i int) (uint8, []byte, error) {
-		if chunk, ok := u.(*numbered.Chunk); ok {
-			return siftChunk(chunk, i, wanted, window)
+	return func(u seglog.Unpacked, i int) (kind uint8, data []byte, err error) {
+		s, isSegment := u.(*segment)
+		switch {
+		case wanted.All() && isSegment:
+			return s.rebuild(i, nil, !wanted.NoIDs)
+		case wanted.All() || !u.(sievable).TakenApart(i):
+			return u.Entry(i)
 		}
-		if wanted.All() {
-			return u.(*segment).rebuild(i, !wanted.NoIDs)
-		}
-		return u.(*segment).sift(i, wanted, window)
-	}
-}
-
-// siftChunk is sift for an entry of a volume.
-func siftChunk(chunk *numbered.Chunk, i int, wanted entry.Wanted, window time.Duration) (kind uint8, data []byte, err error) {
-	if wanted.All() || !chunk.TakenApart(i) {
-		return chunk.Entry(i)
-	}
-	var e entry.Entry
-	if kind, data, err = chunk.Unnumbered(i); err == nil {
-		err = e.Parse(data)
-	}
-	if err == nil && (wanted.AllTimes() || wanted.OverlapsAny(e.Added, window)) {
-		if wanted.Host == "" && wanted.AllShapes() {
-			return chunk.Entry(i)
-		}
-		if kind, data, err = chunk.Sifted(i, wanted); err == nil {
+		var e entry.Entry
+		if kind, data, err = u.(sievable).Outline(i); err == nil {
 			err = e.Parse(data)
 		}
-	}
-	if err != nil {
-		return 0, nil, err
-	}
-	w := writers.Get().(*writer)
-	defer writers.Put(w)
-	if err := w.keepWanted(&e, wanted, window); err != nil {
-		return 0, nil, err
-	}
-	before, after := entry.AroundLandings(data)
-	return kind, slices.Concat(before, w.landings, after), nil
-}
-
-// keepWanted makes w.landings stand for those of an entry, of which only the wanted ones keep their blocks.
-func (w *writer) keepWanted(e *entry.Entry, wanted entry.Wanted, window time.Duration) error {
-	w.landings = w.landings[:0]
-	var skipped uint32
-	for run := range e.Runs(0, e.Events) {
-		opened := landing{columns: &w.opened, first: run.FirstSeq}
-		if len(run.Block) > 0 && (wanted.Host == "" || wanted.Host == string(run.Host)) {
-			if err := run.DecodeBare(&w.opened); err != nil {
-				return err
+		if err == nil && (wanted.AllTimes() || wanted.OverlapsAny(e.Added, window)) {
+			if kind, data, err = u.(sievable).Sifted(i, wanted); err == nil {
+				err = e.Parse(data)
 			}
-			opened.count = run.Count
 		}
-		if !opened.has(wanted) {
-			skipped += run.Count
-			continue
+		if err == nil {
+			data, err = e.Sift(data, wanted, window, func(*entry.Landing) bool { return true })
 		}
-		w.skip(skipped)
-		skipped = 0
-		w.append(run.Landing)
-		opened.producer = &producer{key: run.Producer().DigestKey()}
-		w.subtract(&opened, e.Added, window)
+		return kind, data, err
 	}
-	w.skip(skipped)
-	return w.tellLeftOut(e.Added)
 }
 
-// tellLeftOut appends the field left_out, with what remains of an entry's additions to windows.
-func (w *writer) tellLeftOut(remaining []*wire.Window) (err error) {
-	leftOut := slices.DeleteFunc(remaining, func(w *wire.Window) bool { return w.Events == 0 })
-	w.landings, err = proto.MarshalOptions{}.MarshalAppend(w.landings, &wire.Entry{LeftOut: leftOut})
-	return err
+// sievable is a packed segment or a chunk of a volume. Package volume describes the methods.
+type sievable interface {
+	TakenApart(i int) bool
+	Outline(i int) (kind uint8, data []byte, err error)
+	Sifted(i int, wanted entry.Wanted) (kind uint8, data []byte, err error)
 }
 
-func (s *segment) sift(i int, wanted entry.Wanted, window time.Duration) (kind uint8, data []byte, err error) {
-	if i < 0 || i >= len(s.entries) || s.entries[i].from == s.entries[i].to {
-		return s.Entry(i)
-	}
-	e, w := &s.entries[i], writers.Get().(*writer)
-	defer writers.Put(w)
-	w.landings = w.landings[:0]
-	var rest wire.Entry
-	if err := proto.Unmarshal(slices.Concat(e.before, e.after), &rest); err != nil {
-		return 0, nil, err
-	}
-	var candidates []bool
-	if wanted.AllTimes() || wanted.OverlapsAny(rest.Added, window) {
-		candidates = s.candidates(wanted)
-	}
-	var skipped uint32
-	for j := e.from; j < e.to; j++ {
-		l := &s.landings[j]
-		if l.count == 0 || candidates == nil || !candidates[l.producer.number] {
-			skipped += l.count
-			continue
-		}
-		if err := s.decodeOnce(l.producer); err != nil {
-			return 0, nil, err
-		}
-		if !w.open(l).has(wanted) {
-			skipped += l.count
-			continue
-		}
-		w.skip(skipped)
-		skipped = 0
-		if err := s.add(w, l, !wanted.NoIDs); err != nil {
-			return 0, nil, err
-		}
-		w.subtract(w.open(l), rest.Added, window)
-	}
-	w.skip(skipped)
-	err = w.tellLeftOut(rest.Added)
-	return e.kind, slices.Concat(e.before, w.landings, e.after), err
+func (s *segment) TakenApart(i int) bool {
+	return i >= 0 && i < len(s.entries) && s.entries[i].from < s.entries[i].to
+}
+
+func (s *segment) Outline(i int) (kind uint8, data []byte, err error) {
+	return s.rebuild(i, func(int) bool { return false }, false)
+}
+
+func (s *segment) Sifted(i int, wanted entry.Wanted) (kind uint8, data []byte, err error) {
+	candidates := s.candidates(wanted)
+	return s.rebuild(i, func(producer int) bool { return candidates[producer] }, !wanted.NoIDs)
 }
 
 // candidates says, by number, which producers may have a wanted host, tenant and sandbox. The others are never decoded.
@@ -153,35 +76,4 @@ func (s *segment) candidates(wanted entry.Wanted) []bool {
 	}
 	s.searches[key] = found
 	return found
-}
-
-func (l *landing) has(wanted entry.Wanted) bool {
-	c := l.columns
-	for row := int(l.row); row < int(l.row)+int(l.count); row++ {
-		if wanted.Time(c.Times[row]) && wanted.Shape(&c.Shapes[c.Refs[row]]) {
-			return true
-		}
-	}
-	return false
-}
-
-// skip appends landings that stand for so many events.
-func (w *writer) skip(events uint32) {
-	for events > 0 {
-		count := min(events, event.MaxColumnEvents)
-		w.append(&entry.Landing{Count: count})
-		events -= count
-	}
-}
-
-// subtract takes a landing's events out of what its entry adds to windows.
-func (w *writer) subtract(l *landing, added []*wire.Window, window time.Duration) {
-	w.small.Moves = l.appendMoves(w.small.Moves[:0])
-	events := event.Columns{Times: l.columns.Times[l.row:][:l.count], Moves: w.small.Moves}
-	for start, t := range events.Tallies(l.producer.key, l.first, window) {
-		if at := slices.IndexFunc(added, func(w *wire.Window) bool { return w.Start == int64(start) }); at >= 0 {
-			sum := added[at]
-			sum.Events, sum.Moved, sum.Digest = sum.Events-t.Events, sum.Moved-t.Moved, sum.Digest-uint64(t.Digest)
-		}
-	}
 }

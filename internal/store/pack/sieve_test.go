@@ -1,36 +1,21 @@
 package pack
 
 import (
+	"bytes"
 	"maps"
+	"math"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
-	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// wantedLandings returns, by offset, an entry's landings that have a wanted shape.
-func wantedLandings(data []byte, wanted func(*event.Shape) bool) (found map[uint32]entry.Landing, events uint32) {
-	var e entry.Entry
-	var c event.Columns
-	testkit.OK(e.Parse(data))
-	found = map[uint32]entry.Landing{}
-	for _, l := range e.Landings {
-		if block.Decode(l.Block, &c) == nil && slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return wanted(&s) }) {
-			found[events] = l
-		}
-		events += l.Count
-	}
-	return found, events
-}
-
-const sieveWindow = time.Second // as in liveTraffic
+const sieveWindow = time.Second // of the frozen logs
 
 // tallies counts an entry's events by window, with those that were left out.
 func tallies(data []byte) map[event.Time]event.Tally {
@@ -55,105 +40,60 @@ func tallies(data []byte) map[event.Time]event.Tally {
 	return all
 }
 
-func firstShape(entries []seglog.Entry) event.Shape {
+// wantedEvents returns, by offset, the events of an entry that are wanted. They lack their ids if those are not wanted.
+func wantedEvents(data []byte, wanted entry.Wanted) map[int]event.Event {
 	var e entry.Entry
-	var c event.Columns
-	testkit.OK(e.Parse(entries[len(entries)/2].Data))
-	testkit.OK(block.Decode(e.Landings[0].Block, &c))
-	return c.Shapes[0]
-}
-
-func TestSieveKeepsWantedLandingsAtTheirOffsets(t *testing.T) {
-	entries, _ := liveTraffic(20, 5000, 1<<20)
-	one := firstShape(entries)
-	wanted := func(s *event.Shape) bool { return s.Sandbox == one.Sandbox }
-	open, bytes, landings := testkit.Must(Unpack(packAll(entries))), 0, 0
-	for i, e := range entries {
-		_, data, err := Sieve(entry.Wanted{Sandbox: one.Sandbox}, sieveWindow)(open, i)
-		testkit.OK(err)
-		got, gotEvents := wantedLandings(data, wanted)
-		want, wantEvents := wantedLandings(e.Data, wanted)
-		if bytes, landings = bytes+len(data), landings+len(got); gotEvents != wantEvents || !reflect.DeepEqual(got, want) {
-			t.Fatalf("entry %d has %d events and %+v, want %d and %+v", i, gotEvents, got, wantEvents, want)
-		}
-		if got, want := tallies(data), tallies(e.Data); !maps.Equal(got, want) {
-			t.Fatalf("entry %d tallies to %v, want %v", i, got, want)
-		}
-	}
-	if landings == 0 || bytes > 1<<20/10 {
-		t.Fatalf("%d landings were found in %d bytes", landings, bytes)
-	}
-}
-
-func firstHost(entries []seglog.Entry) string {
-	var e entry.Entry
-	testkit.OK(e.Parse(entries[len(entries)/2].Data))
-	return string(e.Landings[0].Host)
-}
-
-func TestSieveGivesAHostAllItsLandingsAndNoOthers(t *testing.T) {
-	entries, _ := liveTraffic(20, 5000, 1<<20)
-	host, open, landings := firstHost(entries), testkit.Must(Unpack(packAll(entries))), 0
-	all := func(*event.Shape) bool { return true }
-	for i, e := range entries {
-		_, data, err := Sieve(entry.Wanted{Host: host}, sieveWindow)(open, i)
-		testkit.OK(err)
-		got, gotEvents := wantedLandings(data, all)
-		want, wantEvents := wantedLandings(e.Data, all)
-		maps.DeleteFunc(want, func(_ uint32, l entry.Landing) bool { return string(l.Host) != host })
-		if landings += len(got); gotEvents != wantEvents || !reflect.DeepEqual(got, want) {
-			t.Fatalf("entry %d has %d events and %+v, want %d and %+v", i, gotEvents, got, wantEvents, want)
-		}
-	}
-	if landings == 0 {
-		t.Fatal("the host has no landings")
-	}
-}
-
-func TestSievedEntriesLoseOnlyTheirIDs(t *testing.T) {
-	entries, _ := liveTraffic(20, 5000, 1<<18)
-	open, ids := testkit.Must(Unpack(packAll(entries))), 0
-	events := func(data []byte) (all []event.Event) {
-		var e entry.Entry
-		testkit.OK(e.Parse(data))
-		for run := range e.Runs(0, e.Events) {
-			var c event.Columns
+	testkit.OK(e.Parse(data))
+	found, offset := map[int]event.Event{}, 0
+	for run := range e.Runs(0, e.Events) {
+		var c event.Columns
+		if len(run.Block) > 0 && (wanted.Host == "" || wanted.Host == string(run.Host)) {
 			testkit.OK(run.Decode(&c))
-			all = append(all, eventtest.Events(&c)...)
 		}
-		return all
+		for i, one := range eventtest.Events(&c) {
+			if wanted.NoIDs {
+				one.ID = ""
+			}
+			if wanted.Time(one.Time) && wanted.Shape(&c.Shapes[c.Refs[i]]) {
+				found[offset+i] = one
+			}
+		}
+		offset += int(run.Count)
 	}
-	for i, e := range entries {
-		want := events(e.Data)
-		for i := range want {
-			ids, want[i].ID = ids+len(want[i].ID), ""
+	return found
+}
+
+func TestASieveKeepsTheWantedEventsAtTheirOffsetsAndTalliesTheRest(t *testing.T) {
+	for _, name := range []string{"segments", "volume"} {
+		l := thaw(name)
+		like := wantedEvents(l.entries[50].Data, entry.Wanted{})[0]
+		for _, wanted := range []entry.Wanted{
+			{Sandbox: like.Sandbox}, {Tenant: like.Tenant, NoIDs: true}, {Host: "host-0003"}, {From: like.Time, To: like.Time + 1}, {NoIDs: true},
+		} {
+			found, bytes, whole := 0, 0, 0
+			for i, e := range testkit.Must(l.Sift(1, l.LastIndex()+1, math.MaxInt, Sieve(wanted, sieveWindow))) {
+				got, want := wantedEvents(e.Data, wanted), wantedEvents(l.entries[i].Data, wanted)
+				if !reflect.DeepEqual(got, want) || !maps.Equal(tallies(e.Data), tallies(l.entries[i].Data)) {
+					t.Fatalf("%s: for %+v, entry %d has %+v, want %+v", name, wanted, e.Index, got, want)
+				}
+				found, bytes, whole = found+len(got), bytes+len(e.Data), whole+len(l.entries[i].Data)
+			}
+			if found == 0 || wanted.Sandbox != "" && bytes > whole/5 {
+				t.Errorf("%s: for %+v, %d events were found in %d of %d bytes", name, wanted, found, bytes, whole)
+			}
 		}
-		_, sifted, err := Sieve(entry.Wanted{NoIDs: true}, sieveWindow)(open, i)
-		testkit.OK(err)
-		if !reflect.DeepEqual(events(sifted), want) || !maps.Equal(tallies(sifted), tallies(e.Data)) {
-			t.Fatalf("entry %d has %+v, want %+v", i, events(sifted), want)
-		}
-	}
-	if ids == 0 {
-		t.Fatal("the traffic has no ids")
 	}
 }
 
-func BenchmarkSieve(b *testing.B) {
-	entries, events := liveTraffic(300, 50000, seglog.DefaultSegmentBytes)
-	packed, one := packAll(entries), firstShape(entries)
-	for name, wanted := range map[string]entry.Wanted{
-		"all": {}, "sandbox": {Sandbox: one.Sandbox}, "no ids": {NoIDs: true}, "host": {Host: firstHost(entries)},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				open, sieve := testkit.Must(Unpack(packed)), Sieve(wanted, sieveWindow)
-				for i := range entries {
-					_, _, err := sieve(open, i)
-					testkit.OK(err)
-				}
+func TestAHeavySegmentGivesWhatALightOneDoes(t *testing.T) {
+	light, heavy := testkit.Must(Unpack(frozenSegment())).(*segment), testkit.Must(Unpack(frozenSegment())).(*segment)
+	heavy.heavy = func() bool { return true }
+	for _, wanted := range []entry.Wanted{{NoIDs: true}, {}, {Host: "host-0003"}} {
+		for i := range light.entries {
+			_, want, _ := Sieve(wanted, sieveWindow)(light, i)
+			if _, got, err := Sieve(wanted, sieveWindow)(heavy, i); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("entry %d differs for %+v: %v", i, wanted, err)
 			}
-			b.ReportMetric(float64(b.N*events)/b.Elapsed().Seconds()/1e6, "Mevents/s")
-		})
+		}
 	}
 }

@@ -58,7 +58,6 @@ type producer struct {
 	bound    event.Time
 	landings []int32  // those with events
 	cuts     [][]byte // in a heavy segment, once decoded: the block of each of those
-	key      event.DigestKey
 
 	decoded, summed sync.Once
 	err             error
@@ -136,7 +135,6 @@ func (s *segment) weight() (total int) {
 
 // decode finds the events and the seq of each of a producer's landings.
 func (s *segment) decode(p *producer) error {
-	p.key = event.Producer{Host: string(p.host), Epoch: event.Epoch(p.epoch)}.DigestKey()
 	if !s.heavy() {
 		return s.scan(p, nil, func(*landing) {})
 	}
@@ -215,9 +213,10 @@ func (s *segment) decodeOnce(p *producer) error {
 }
 
 // Entry implements seglog.Unpacked.
-func (s *segment) Entry(i int) (kind uint8, data []byte, err error) { return s.rebuild(i, true) }
+func (s *segment) Entry(i int) (kind uint8, data []byte, err error) { return s.rebuild(i, nil, true) }
 
-func (s *segment) rebuild(i int, withIDs bool) (kind uint8, data []byte, err error) {
+// rebuild leaves only a count of each landing whose producer is not wanted. A nil function wants all.
+func (s *segment) rebuild(i int, wanted func(producer int) bool, withIDs bool) (kind uint8, data []byte, err error) {
 	if i < 0 || i >= len(s.entries) {
 		return 0, nil, errMalformed
 	}
@@ -225,7 +224,9 @@ func (s *segment) rebuild(i int, withIDs bool) (kind uint8, data []byte, err err
 	defer writers.Put(w)
 	w.landings = w.landings[:0]
 	for j := e.from; j < e.to; j++ {
-		if err := s.add(w, &s.landings[j], withIDs); err != nil {
+		if l := &s.landings[j]; wanted != nil && !wanted(l.producer.number) {
+			w.append(&entry.Landing{Count: l.count})
+		} else if err := s.add(w, l, withIDs); err != nil {
 			return 0, nil, err
 		}
 	}

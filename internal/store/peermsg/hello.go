@@ -7,7 +7,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
-	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 // Hello is what replicas tell each other several times a second. It is also the restart gate's
@@ -42,6 +41,7 @@ type Hello struct {
 	WriteTime time.Duration
 	Committed datadir.Position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 
+	Disputed    bool              `json:",omitempty"` // it keeps no time, and has heard a wall clock that differs from its own
 	Unconfirmed bool              `json:",omitempty"` // its life is a recovery that may yet be abandoned
 	Stands      bool              `json:",omitempty"` // its life is a confirmed recovery, and it has yielded to no other
 	Recoverable *datadir.Position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last
@@ -56,7 +56,6 @@ type Hello struct {
 	WantsProbes bool `json:",omitempty"` // the followers must measure the links between them
 	Leader      bool
 	Commit      uint64
-	Packed      upkeep.Span      // its newest packed segment
 	Match       datadir.Position // what it believes the recipient holds
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
-	"github.com/larchpoint/plimsoll/internal/store/parcels"
 	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -26,7 +25,7 @@ import (
 //
 //	cell (8) | life (8) | sender's id (8) | run (8) | echo (8) | address length (2) | address | detail
 //
-// The detail is a Raft message without its entries, or JSON. The body is a checkpoint's, a parcel's, or entries:
+// The detail is a Raft message without its entries, or JSON. The body is a checkpoint's or entries:
 //
 //	index (8) | term (8) | type (1) | length (4) | data
 //
@@ -44,7 +43,6 @@ type Message struct {
 	Raft       *pb.Message
 	Hello      *Hello
 	Checkpoint *datadir.Checkpoint
-	Part       *parcels.Parcel
 	Span       upkeep.Span
 	Entries    []seglog.Entry
 	News       fanout.News
@@ -58,16 +56,13 @@ const messageHead = 42
 
 // Bulk reports whether m belongs on the ordered path for large messages, which must not delay the others.
 func (m *Message) Bulk() bool {
-	return m.Kind == record.Entries || m.Kind == record.Checkpoint || m.Kind == record.Anchor || m.Kind == record.Parcel || m.Raft.GetType() == pb.MsgApp
+	return m.Kind == record.Entries || m.Kind == record.Checkpoint || m.Kind == record.Anchor || m.Raft.GetType() == pb.MsgApp
 }
 
 // Heartbeat reports whether m is a heartbeat or its answer. These need keep no order.
 func (m *Message) Heartbeat() bool {
 	return m.Raft.GetType() == pb.MsgHeartbeat || m.Raft.GetType() == pb.MsgHeartbeatResp
 }
-
-// Parcel reports whether m is part of a copy of the log's packed segments. Such a copy needs the whole link for hours.
-func (m *Message) Parcel() bool { return m.Kind == record.Parcel }
 
 // Probe reports whether m only measures its link, and should be dropped rather than queued.
 func (m *Message) Probe() bool { return m.Padding > 0 }
@@ -99,8 +94,6 @@ func (m *Message) Encode() [][]byte {
 		head = append(head, record.JSON(m.Hello)...)
 	case record.Checkpoint, record.Anchor:
 		head, body = append(head, record.JSON(m.Checkpoint)...), [][]byte{m.Checkpoint.Data}
-	case record.WantParcel, record.Parcel:
-		head, body = append(head, record.JSON(m.Part)...), [][]byte{m.Part.Data}
 	case record.Copies:
 		head = append(head, record.JSON(m.News)...)
 	default:
@@ -162,13 +155,9 @@ func Decode(data []byte) (*Message, error) {
 }
 
 func (m *Message) decodeDetail(detail, body []byte) (err error) {
-	switch m.Kind {
-	case record.Checkpoint, record.Anchor:
+	if m.Kind == record.Checkpoint || m.Kind == record.Anchor {
 		m.Checkpoint = &datadir.Checkpoint{Data: body}
 		return json.Unmarshal(detail, m.Checkpoint)
-	case record.WantParcel, record.Parcel:
-		m.Part = &parcels.Parcel{Data: body}
-		return json.Unmarshal(detail, m.Part)
 	}
 	if m.Entries, err = raftlog.Decode(body); err != nil {
 		return err

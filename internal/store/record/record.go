@@ -38,8 +38,8 @@ const (
 	Clock
 	Copies
 	Abridged // a Raft message that leaves blocks out
-	WantParcel
-	Parcel
+	_        // release 0.5 sends these two only to a leader that has offered packed files
+	_
 	GivenUp
 	WantAnchor
 	Anchor

@@ -40,6 +40,8 @@ type cutOff struct {
 	unread   uint32
 	holeTerm uint64
 
+	// tables has the definitions of the entries so far. Parts have only ordinary blocks, since a new life has none of those.
+	tables entry.Tables
 	// saved has the seqs of each epoch that are in saved parts.
 	saved map[event.Producer][]runs.Range
 	// save stores a part. It is nil once it has failed.
@@ -118,6 +120,9 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.Term != from.Term {
 		return
 	}
+	if cut.tables.Follow(from.Index, e); from.Earlier {
+		return
+	}
 	cut.note.Level = max(cut.note.Level, e.Level)
 	if e.AfterNaming < cut.unread {
 		cut.suspect, cut.paused = cut.paused, map[event.Producer]bool{}
@@ -140,7 +145,10 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 			if known := cut.epochs[id]; cut.named[id] || cut.paused[id] || cut.suspect[id] && e.Recapped {
 				cut.named[id], known.Seq = true, max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
 			}
-			batches = append(batches, b.Wire())
+			var err error
+			if b.Block, err = b.Plain(); err == nil { // otherwise the damage has its definitions, and only its journal can land it
+				batches = append(batches, b.Wire())
+			}
 		}
 	}
 	cut.keepAll(batches, &e.Entry, nil)

@@ -4,6 +4,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/checked"
@@ -86,11 +87,11 @@ func (s *salvage) noteNewcomers(p *ledger.Producer, b *checked.Batch) {
 }
 
 // landedBatch turns a landing of the log or of a part, which was checked when it first landed, back into a batch.
-// It returns nil if the landing's clues are broken.
+// It returns nil if the landing's clues are broken, or its block is numbered. Such a newcomer stays uncompared.
 func landedBatch(l *wire.Landing, e *wire.Entry) *checked.Batch {
 	first := event.Seq(l.FirstSeq)
 	clues, err := clue.In(e, event.Producer{Host: l.Host, Epoch: event.Epoch(l.Epoch)}, first, int(l.Count))
-	if err != nil {
+	if err != nil || generation.Is(l.Block) {
 		return nil
 	}
 	return &checked.Batch{Batch: &wire.Batch{FirstSeq: l.FirstSeq, Count: l.Count, Block: l.Block, Clues: clues.Wire(first, int(l.Count))}}

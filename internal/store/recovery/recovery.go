@@ -72,6 +72,9 @@ func (r *Salvager) Lose(d *draft.Draft, p *ledger.Producer, by, reason string) {
 	r.branchOff(d, p)
 }
 
+// ReadsLandings reports whether NoteLanding may read the events of a batch.
+func (r *Salvager) ReadsLandings() bool { return r.salvage != nil }
+
 // NoteLanding must be told of each batch that a journal lands under p, as the batch may have retries of kept events.
 func (r *Salvager) NoteLanding(p *ledger.Producer, b *checked.Batch) {
 	if r.salvage != nil {

@@ -33,7 +33,6 @@ type Recovery struct {
 func (r *Replica) Mount(mux *http.ServeMux) {
 	a := &arrivals{bundles: map[uint64]*arrival{}}
 	link.Handle(mux, peerService, func(ctx context.Context, conn *link.Conn, peer link.Peer) { r.receive(ctx, a, conn, peer) }, link.Replica)
-	r.Members().Handle(mux, supplyService, r.serveSupply)
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /v1/cell/member":   operation(r, func(struct{}) error { return nil }),
 		"POST /v1/cell/init":    operation(r, r.core.Init),

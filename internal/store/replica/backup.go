@@ -7,8 +7,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
-	"github.com/larchpoint/plimsoll/internal/store/pack"
-	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -27,9 +25,6 @@ func Restore(dir string, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stret
 
 // RestoreOn is Restore on any disk.
 func RestoreOn(fs disk.FS, dir string, b *backup.Checkpoint, stretches iter.Seq2[*backup.Stretch, error], log *slog.Logger) error {
-	cfg := consensus.Config{
-		Dir: dir, FS: fs, Segments: seglog.Options{Unpack: pack.Unpack}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: log,
-	}
-	var packer pack.Packer
-	return consensus.Restore(cfg, b, stretches, func(l *seglog.Log) (bool, error) { return packer.Step(l, b.Index) })
+	cfg := consensus.Config{Dir: dir, FS: fs, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: log}
+	return consensus.Restore(cfg, b, stretches)
 }

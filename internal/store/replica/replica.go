@@ -21,10 +21,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
-	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
-	"github.com/larchpoint/plimsoll/internal/store/supply"
+	"github.com/larchpoint/plimsoll/internal/store/volume"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -51,7 +50,6 @@ type Config struct {
 	MaxBytes   int64                // zero for the whole disk
 	SwapAfter  time.Duration        // as in consensus.Config
 	Hosts      func() int64         // as in consensus.Config
-	PackAlone  bool                 // the replica neither takes packed files from its peers nor packs for them
 	CPU        func() time.Duration // as in consensus.Config
 	Net        *link.Net
 	Clock      clock.Clock
@@ -70,14 +68,10 @@ type Replica struct {
 	// bell wakes the loop for calls, so that one wake-up can serve many.
 	bell        chan struct{}
 	stopped     chan struct{}
-	laggards    laggards
 	traffic     *traffic
 	sampleTimer chore.Timer // on the loop only
 	index       *catalog.Index
-	final       atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
-	packing     supply.Worker
-	suppliers   atomic.Pointer[[]supply.Peer] // nil until the peers have been asked
-	filesTaken  atomic.Uint64
+	inBurst     atomic.Bool // the log has lately taken much backlog
 	current     atomic.Pointer[moment]
 }
 
@@ -93,7 +87,7 @@ type moment struct {
 func Open(cfg Config, app consensus.App) (*Replica, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	segments := seglog.Options{Unpack: pack.Unpack, OpenTable: numbered.OpenTable, Backlog: pack.Backlog}
+	segments := seglog.Options{Unpack: pack.Unpack, OpenTable: volume.OpenTable, Backlog: entry.HasBacklog}
 	segments.Timers = seglog.Timers{Now: time.Now, AfterFunc: time.AfterFunc}
 	// Closing a segment takes several syncs. Replicas do so at different entries, so a majority is never held up.
 	segments.SegmentBytes = seglog.DefaultSegmentBytes*7/8 + rand.Int64N(seglog.DefaultSegmentBytes/4)
@@ -126,13 +120,10 @@ func (r *Replica) Run(ctx context.Context) error {
 	var jobs sync.WaitGroup
 	peers := newTransport(r.cfg.Net, r.cfg.Log, r.traffic)
 	peers.gone = func(addr string) { r.put(peers.ctx, r.inbox, func(now clock.Now) { r.core.Gone(addr, now) }) }
-	packing, stopPacking := context.WithCancel(context.Background())
-	jobs.Go(func() { r.packSegments(packing) })
-	jobs.Go(func() { r.watchSuppliers(packing) })
-	jobs.Go(func() { r.indexSegments(packing) })
+	jobs.Go(r.uncacheSegments)
+	jobs.Go(r.indexSegments)
 	err := r.loop(ctx, peers, &jobs)
 	close(r.stopped)
-	stopPacking()
 	peers.close()
 	jobs.Wait()
 	return errors.Join(err, r.core.Close())
@@ -389,9 +380,6 @@ func (r *Replica) Sift(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]segl
 		entries, err := r.core.Read(lo, hi, maxBytes, pack.Sieve(wanted, r.Identity().Window))
 		damage, damaged := errors.AsType[*seglog.DamageError](err)
 		if !damaged {
-			if n := len(entries); n > 0 && entries[n-1].Index+1 < hi && entries[n-1].Index+liveLag < r.Applied() {
-				r.laggards.want(entries[n-1].Index + 1)
-			}
 			for i := range entries {
 				if pb.EntryType(entries[i].Type) != pb.EntryNormal {
 					entries[i].Data = nil

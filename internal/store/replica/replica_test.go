@@ -44,6 +44,8 @@ func (f *filler) Confirms([]byte) bool                             { return fals
 func (f *filler) Proves(uint64, []byte) uint64                     { return 0 }
 func (f *filler) Awaited() uint64                                  { return 0 }
 func (f *filler) History(uint64, clock.Now) consensus.History      { return consensus.History{} }
+func (*filler) DefinedFrom(index uint64) uint64                    { return index }
+
 func (f *filler) GiveUp([]byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	return func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte { return nil }
 }

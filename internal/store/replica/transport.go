@@ -33,11 +33,10 @@ const (
 	transportVersion = 3
 	greetingBytes    = 11
 
-	controlLanes  = 3
-	bulkStripes   = 4
-	parcelStripes = 8 // by default Linux keeps about 3 MiB in flight on a connection, which is 40 MiB/s at 70 ms
-	maxStripes    = 16
-	maxQueued     = 512 // messages for one connection; more are dropped, and Raft sends them again
+	controlLanes = 3
+	bulkStripes  = 4
+	maxStripes   = 16
+	maxQueued    = 512 // messages for one connection; more are dropped, and Raft sends them again
 
 	dialTimeout = time.Second
 	redialAfter = 50 * time.Millisecond
@@ -92,8 +91,6 @@ func (t *transport) close() {
 func (t *transport) send(m *peermsg.Message) {
 	l := lane{addr: m.To, stripes: 1}
 	switch {
-	case m.Parcel():
-		l.stripes = parcelStripes
 	case m.Bulk():
 		l.stripes = bulkStripes
 	case m.Heartbeat():

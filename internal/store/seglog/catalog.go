@@ -29,7 +29,7 @@ func (l *Log) Holder(index uint64) (found Segment, closed bool) {
 		}
 		s = shelved[at]
 	}
-	return Segment{First: s.first, Last: end - 1, Packed: s.isPacked(), Volume: s.form == formVolume, ID: s.id}, closed
+	return Segment{First: s.first, Last: end - 1, Packed: s.isPacked(), ID: s.id}, closed
 }
 
 func (l *Log) catalogPath(s Segment) string {
@@ -53,19 +53,4 @@ func (l *Log) SaveCatalog(s Segment, data []byte) error {
 		_ = l.fs.Remove(path) // or else a sweep does
 	}
 	return err
-}
-
-// WithPacked calls use with the packed segment that has an entry, if it is in one. first is the
-// segment's first entry, and the entries before end may be taken from it.
-func (l *Log) WithPacked(index uint64, use func(u Unpacked, first, end uint64) error) error {
-	s, end, err := l.locate(index)
-	if err != nil || s.form != formPacked {
-		return err
-	}
-	u, err := l.unpacker.begin(s.id, func() (Unpacked, error) { return l.unpack(s, index, end) })
-	if err != nil {
-		return err
-	}
-	defer l.unpacker.end(u)
-	return use(u.content, s.first, end)
 }

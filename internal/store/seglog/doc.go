@@ -32,6 +32,8 @@
 // Form 4 is an oldest segment of records whose first entries, as many as its length, have been dropped.
 // The file may have a hole in their place.
 //
+// Only releases up to 0.5 wrote packed files and volumes.
+//
 // FIRST-ID.pack is a closed segment in a denser form, which the caller defines.
 //
 //	"PLPK" | version (1) | id (8) | the caller's bytes | crc (4)
@@ -57,5 +59,5 @@
 //	frame length (1) | "PLMK": id of the last segment, last durable index | padding to 32 bytes
 //
 // No record of the log is ever changed. To replace a suffix of the log, the segment is closed short and a
-// new one starts. That, a repair and a packing each take effect in one step, with the next manifest.
+// new one starts. That and a repair each take effect in one step, with the next manifest.
 package seglog

@@ -3,8 +3,6 @@ package seglog
 import (
 	"encoding/hex"
 	"errors"
-	"flag"
-	"math/rand/v2"
 	"os"
 	"testing"
 
@@ -70,18 +68,10 @@ func FuzzFiles(f *testing.F) {
 	})
 }
 
-var freeze = flag.Bool("freeze", false, "write testdata/v1; a released format must never be written again")
-
 // The frozen log has every kind of file: records, an index, a packed segment, a patch and a shelf.
 func TestAFrozenLogOpensWhole(t *testing.T) {
 	const frozen = "testdata/v1"
 	options := Options{SegmentBytes: 1 << 10, ShelfSegments: 3, Unpack: unpack}
-	if *freeze {
-		testkit.OK(os.RemoveAll(frozen))
-		l := testkit.Must(Open(disk.OS{}, frozen, options))
-		testkit.OK(errors.Join(l.Append(entriesAt(1, 8, 1)), l.Append(entriesAt(7, 6, 2)), l.Sync(), l.Repair(entriesAt(4, 1, 1))))
-		testkit.OK(errors.Join(packOne(l, rand.New(rand.NewPCG(1, 1))), l.Shelve(12), l.DropBefore(l.Segments()[0].Last), l.Repair(entriesAt(8, 2, 2)), l.Close()))
-	}
 	dir := t.TempDir()
 	testkit.OK(os.CopyFS(dir, os.DirFS(frozen)))
 	l := testkit.Must(Open(disk.OS{}, dir, options))

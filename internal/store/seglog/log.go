@@ -51,13 +51,13 @@ func (e *DamageError) Error() string {
 type Options struct {
 	SegmentBytes  int64 // a segment is closed once it has this many
 	ShelfSegments int   // how many segments Shelve takes at once
-	// Backlog picks out the entries that come in bulk, and that are not read back to be packed. A
-	// segment that is nearly all such grows to BacklogSegmentBytes, and does not stay in the page cache.
+	// Backlog picks out the entries that come in bulk. A segment
+	// that is nearly all such grows to BacklogSegmentBytes, and does not stay in the page cache.
 	Backlog             func(data []byte) bool
 	BacklogSegmentBytes int64
-	// Unpack opens what was given to Pack. A log that has packed segments needs it.
+	// Unpack opens the content of a packed segment. A log that has packed segments needs it.
 	Unpack func(packed []byte) (Unpacked, error)
-	// OpenTable reads the pages that were given to Binding.Finish. A log that has volumes needs it.
+	// OpenTable reads the pages of a volume. A log that has volumes needs it.
 	OpenTable func(pages iter.Seq2[[]byte, error]) (Table, error)
 	// Timers lets readers of more volumes than can be open take turns. Without it, they may open a volume for each read.
 	Timers Timers
@@ -67,8 +67,7 @@ type Options struct {
 type Segment struct {
 	First, Last uint64
 	Bytes       int64
-	Packed      bool // and not repaired since, or else shelved, or a volume that repairs have not wholly replaced
-	Volume      bool
+	Packed      bool // it is a packed segment or a volume
 	ID          uint64
 }
 
@@ -91,9 +90,8 @@ type Log struct {
 	installing sync.RWMutex // read-locked while a file exists that is yet to be put in the log
 	swept      atomic.Bool
 
-	writing  sync.Mutex // held for all of Append and Reset, and to close the last segment
-	buf      []byte
-	adoption *adoption
+	writing sync.Mutex // held for all of Append and Reset, and to close the last segment
+	buf     []byte
 
 	syncing sync.Mutex
 	mark    *disk.Pinned
@@ -109,7 +107,6 @@ type Log struct {
 	unfreed   bool       // the oldest segment's skipped entries may still take space
 	closed    []*segment // closed since the last sync
 	dropped   []*segment // their files go once no manifest names them
-	binding   []*segment // volumes that are being written
 	cached    []*segment
 	shelves   []openShelf
 	failure   error
@@ -164,18 +161,13 @@ func (l *Log) Segments() []Segment {
 	defer l.mu.Unlock()
 	list := make([]Segment, len(l.segments))
 	for i, s := range l.segments {
-		volume := s.form == formVolume
-		packed := volume && !s.patchedUpTo(l.end(i)) || s.isShelf() || s.form == formPacked && len(s.patches) == 0
-		list[i] = Segment{s.first + s.skipped, l.end(i) - 1, s.totalBytes(), packed, volume, s.id}
+		list[i] = Segment{s.first + s.skipped, l.end(i) - 1, s.totalBytes(), s.isPacked(), s.id}
 	}
 	return list
 }
 
 // Close releases the files. It syncs only if it has to mend the log.
 func (l *Log) Close() error {
-	l.writing.Lock()
-	l.endAdoption()
-	l.writing.Unlock()
 	err := l.Mend()
 	if errors.Is(err, ErrFailed) {
 		err = nil // whoever was writing has been told

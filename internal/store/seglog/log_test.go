@@ -75,7 +75,27 @@ func packCommitted(l *Log, rng *rand.Rand, committed uint64) error {
 		}
 		packed = le.AppendUint64(le.AppendUint64(packed, index), term)
 	}
-	return l.Pack(s, packed)
+	file := &segment{id: l.newID(), first: s.First, form: formPacked}
+	return l.replace(s, file, sealed(append(le.AppendUint64([]byte(packKind+"\x01"), file.id), packed...)))
+}
+
+// replace puts a packed file in the place of a closed segment, as release 0.5 did, unless the segment has changed.
+func (l *Log) replace(old Segment, file *segment, content []byte) error {
+	l.installing.RLock()
+	defer l.installing.RUnlock()
+	err := l.install(file, file.suffixes()[0], content, func() bool {
+		at := l.segmentAt(old.First)
+		if old.First < l.first() || at+1 >= len(l.segments) || l.segments[at].isShelf() || l.segments[at].id != old.ID || l.end(at) != old.Last+1 {
+			return false
+		}
+		l.drop(at, at+1)
+		l.segments = slices.Insert(l.segments, at, file)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return l.Sync()
 }
 
 // termsOf reads the whole log, checks each entry, and returns the terms by index.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"syscall"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -19,51 +18,7 @@ type Unpacked interface {
 // maxUnpacked limits how many packed segments are open, however many readers there are.
 const maxUnpacked = 3
 
-// Pack durably replaces a closed segment, as Segments listed it, with the bytes that
-// Options.Unpack turns back into its entries. The caller has checked that it does, and that the
-// entries are committed. A segment that has gone or changed meanwhile is left alone.
-func (l *Log) Pack(old Segment, packed []byte) error { return l.pack([]Segment{old}, packed) }
-
-// pack is Pack for some consecutive segments.
-func (l *Log) pack(old []Segment, packed []byte) error {
-	l.installing.RLock()
-	defer l.installing.RUnlock()
-	s := &segment{id: l.newID(), first: old[0].First, form: formPacked}
-	err := l.install(s, packSuffix, packFrame(s, packed), func() bool {
-		at := l.positionOf(old)
-		if at < 0 {
-			return false
-		}
-		l.drop(at, at+len(old))
-		l.segments = slices.Insert(l.segments, at, s)
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	return l.Sync()
-}
-
-// positionOf returns the position of some consecutive closed segments, or -1 if they are not as Segments listed them. The caller holds mu.
-func (l *Log) positionOf(listed []Segment) int {
-	at := l.segmentAt(listed[0].First)
-	if listed[0].First < l.first() || at+len(listed) >= len(l.segments) {
-		return -1
-	}
-	for i, was := range listed {
-		if s := l.segments[at+i]; s.isShelf() || s.id != was.ID || l.end(at+i) != was.Last+1 {
-			return -1
-		}
-	}
-	return at
-}
-
-func packFrame(s *segment, packed []byte) []byte {
-	frame := append(make([]byte, 0, len(packed)+32), packKind...)
-	return sealed(append(le.AppendUint64(append(frame, formatVersion), s.id), packed...))
-}
-
-// packedBytes returns what was given to Pack. If the file is bad, all from index to end is damaged.
+// packedBytes returns the content of a packed segment's frame. If the file is bad, all from index to end is damaged.
 func (l *Log) packedBytes(s *segment, index, end uint64) ([]byte, error) {
 	path := l.path(s, packSuffix)
 	b, err := disk.ReadFile(l.fs, path)

@@ -14,9 +14,6 @@ const maxIdle = 10
 // keeps its place for tenure times as long. Otherwise readers of three volumes would close each other's after every read.
 const slowOpening, tenure = 20 * time.Millisecond, 4
 
-// favourFor is longer than it takes to open a volume.
-const favourFor = 2 * time.Second
-
 // Timers has the functions of package time with the same names. Both are set, or neither.
 type Timers struct {
 	Now       func() time.Time
@@ -42,11 +39,6 @@ type places[T any] struct {
 	mu     sync.Mutex
 	recent []*place[T] // the most recently read is last
 	ended  sync.Cond   // a read has
-
-	// Only the segment that a biller has asked for last is favoured, so that billers cannot keep every place.
-	favoured       uint64
-	favouredUntil  time.Time
-	billersWaiting int
 }
 
 type place[T any] struct {
@@ -54,8 +46,6 @@ type place[T any] struct {
 	reads int // under way
 	begun int // reads in all
 	idle  int // calls of dropIdle since it was read
-
-	forBiller bool // it has been favoured
 
 	takenAt, openedAt, readAt time.Time // readAt is the end of the latest read
 
@@ -97,14 +87,8 @@ func (all *places[T]) begin(id uint64, open func() (T, error)) (*place[T], error
 func (all *places[T]) take(id uint64) (p *place[T]) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	forBiller := all.favours(id)
-	if forBiller {
-		all.makeRoomForBiller(id)
-	}
 	for p == nil {
-		if all.billersWaiting > 0 && !forBiller {
-			all.ended.Wait()
-		} else if i := all.find(id); i >= 0 {
+		if i := all.find(id); i >= 0 {
 			p = all.recent[i]
 			all.recent = slices.Delete(all.recent, i, i+1)
 		} else if len(all.recent) < all.most {
@@ -118,48 +102,12 @@ func (all *places[T]) take(id uint64) (p *place[T]) {
 		}
 	}
 	p.reads, p.begun, p.idle = p.reads+1, p.begun+1, 0
-	p.forBiller = p.forBiller || forBiller
 	all.recent = append(all.recent, p)
 	return p
 }
 
 func (all *places[T]) find(id uint64) int {
 	return slices.IndexFunc(all.recent, func(p *place[T]) bool { return p.id == id })
-}
-
-// Favour says that a biller is about to read an entry. For the next favourFor, the entry's volume gets a place as soon as
-// the reads under way have ended, and keeps that place. Favour does nothing without Options.Timers.
-func (l *Log) Favour(index uint64) {
-	s, _ := l.Holder(index)
-	all := &l.volumes
-	if !s.Volume || all.timers.Now == nil {
-		return
-	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.favoured, all.favouredUntil = s.ID, all.timers.now().Add(favourFor)
-}
-
-func (all *places[T]) favours(id uint64) bool {
-	return id == all.favoured && all.timers.now().Before(all.favouredUntil)
-}
-
-// makeRoomForBiller frees a place that no biller has used, if there is one, whatever its tenure. The caller holds mu.
-func (all *places[T]) makeRoomForBiller(id uint64) {
-	all.billersWaiting++
-	for all.find(id) < 0 && len(all.recent) >= all.most {
-		i := slices.IndexFunc(all.recent, func(p *place[T]) bool { return !p.forBiller })
-		if i < 0 {
-			break
-		}
-		if all.recent[i].unused() {
-			all.recent = slices.Delete(all.recent, i, i+1)
-		} else {
-			all.ended.Wait()
-		}
-	}
-	all.billersWaiting--
-	all.ended.Broadcast()
 }
 
 // waitAtMost waits for a read to end, or for a time to pass. The caller holds mu.
@@ -175,10 +123,9 @@ func (all *places[T]) waitAtMost(limit time.Duration) {
 
 // closable returns the position of a place that may be given to another segment now, or -1.
 func (all *places[T]) closable() int {
-	others := slices.DeleteFunc(slices.Clone(all.recent), func(p *place[T]) bool { return all.favours(p.id) })
-	least := slices.MinFunc(others, func(a, b *place[T]) int { return cmp.Compare(a.begun, b.begun) })
+	least := slices.MinFunc(all.recent, func(a, b *place[T]) int { return cmp.Compare(a.begun, b.begun) })
 	return slices.IndexFunc(all.recent, func(p *place[T]) bool {
-		return p.unused() && slices.Contains(others, p) && (!all.spareBusy || p == least || p.idle > 1)
+		return p.unused() && (!all.spareBusy || p == least || p.idle > 1)
 	})
 }
 

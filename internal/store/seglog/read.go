@@ -24,11 +24,6 @@ func (l *Log) Sift(lo, hi uint64, maxBytes int, sieve Sieve) ([]Entry, error) {
 	return l.read(reading{next: lo, hi: hi, room: maxBytes, sieve: sieve})
 }
 
-// ReadInto is Read, except that the entries' data may be in buf.
-func (l *Log) ReadInto(buf []byte, lo, hi uint64, maxBytes int) ([]Entry, error) {
-	return l.read(reading{next: lo, hi: hi, room: maxBytes, sieve: Unpacked.Entry, spare: buf})
-}
-
 func (l *Log) read(r reading) ([]Entry, error) {
 	lo := r.next
 	for r.next < r.hi {
@@ -59,7 +54,6 @@ type reading struct {
 	room     int
 	sieve    Sieve
 	entries  []Entry
-	spare    []byte // memory for the first scanner
 }
 
 // fits reports whether the next entry may have this much data, and ends the Read if not.
@@ -140,7 +134,6 @@ func (l *Log) withRecords(s *segment, index, end uint64, use func(*scanner) erro
 }
 
 func (l *Log) readRecords(s *segment, c *scanner, end uint64, r *reading) error {
-	c.spare, r.spare = r.spare, nil
 	for ; r.next < min(end, r.hi); r.next++ {
 		h, ok := c.header()
 		if !ok || h.index != r.next {

@@ -54,7 +54,6 @@ func appendRecords(dst []byte, id uint64, offset int64, entries []Entry) []byte 
 // scanner walks the records of one segment. It passes over bytes that cannot be read. Buffers
 // are never reused, so the data it returns belongs to the caller.
 type scanner struct {
-	spare  []byte // memory that the caller has lent, and that is not yet in use
 	file   io.ReaderAt
 	id     uint64
 	offset int64
@@ -65,7 +64,7 @@ type scanner struct {
 // peek returns the next n bytes, or nil if the file does not have them.
 func (c *scanner) peek(n int) []byte {
 	if len(c.buf) < n {
-		buf := c.allocate(max(n+headerBytes, readAhead))
+		buf := make([]byte, max(n+headerBytes, readAhead))
 		have := copy(buf, c.buf)
 		got, err := c.file.ReadAt(buf[have:], c.offset+int64(have))
 		if c.buf = buf[:have+got]; len(c.buf) < n {
@@ -76,14 +75,6 @@ func (c *scanner) peek(n int) []byte {
 		}
 	}
 	return c.buf[:n:n]
-}
-
-func (c *scanner) allocate(n int) (buf []byte) {
-	if len(c.spare) < n {
-		return make([]byte, n)
-	}
-	buf, c.spare = c.spare[:n:n], c.spare[n:]
-	return buf
 }
 
 func (c *scanner) skip(n int64) {

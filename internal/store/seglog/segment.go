@@ -33,7 +33,6 @@ type segment struct {
 	patches []*segment // oldest first; the newest that has an entry is read
 	skipped uint64     // entries that Trim has dropped; only the oldest segment can have any
 	freed   int64      // of a volume's bytes, those that held the skipped entries
-	bound   bool       // a volume has replaced it, and Binding.Finish removes its files so that no Sync waits for that
 	bytes   int64
 	backlog int64        // how many of the bytes, as far as they were written since Open
 	synced  uint64       // the last index known to be durable in this file
@@ -50,15 +49,6 @@ func (s *segment) totalBytes() int64 {
 		total += p.bytes
 	}
 	return total
-}
-
-// patchedUpTo reports whether the patches have as many entries as the segment has before end.
-func (s *segment) patchedUpTo(end uint64) bool {
-	var entries uint64
-	for _, p := range s.patches {
-		entries += p.length
-	}
-	return entries >= end-s.first-s.skipped
 }
 
 func (s *segment) isBacklog() bool { return s.backlog > s.bytes-s.bytes/8 }

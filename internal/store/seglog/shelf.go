@@ -24,7 +24,7 @@ type openShelf struct {
 }
 
 // Shelve moves the oldest long run of segments at or before committed out of memory and out of the
-// manifest, if there is one. They can no longer be packed. Their own files stay as they are.
+// manifest, if there is one. Their own files stay as they are.
 func (l *Log) Shelve(committed uint64) error {
 	l.installing.RLock()
 	defer l.installing.RUnlock()

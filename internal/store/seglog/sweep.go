@@ -40,7 +40,7 @@ func (l *Log) strays(names []string) []string {
 	l.mu.Lock()
 	settled, nextID, known := len(l.dropped) == 0, l.nextID, map[uint64]uint64{}
 	segments := slices.Clone(l.segments)
-	for _, s := range slices.Concat(segments, l.binding) {
+	for _, s := range segments {
 		for _, f := range s.withPatches() {
 			known[f.id] = f.nameIndex()
 		}

@@ -17,7 +17,6 @@ type syncJob struct {
 	newNames        bool
 	manifest        []byte // nil if it has not changed
 	closed, dropped []*segment
-	removable       []*segment // those of dropped whose files the Sync removes
 }
 
 // Sync makes durable all that was appended before the call. Appends and reads go on meanwhile.
@@ -62,7 +61,6 @@ func (l *Log) beginSync() (syncJob, error) {
 		tail: l.tail(), last: l.last, newNames: l.newNames,
 		closed: slices.Clone(l.closed), dropped: slices.Clone(l.dropped),
 	}
-	job.removable = slices.DeleteFunc(slices.Clone(l.dropped), func(s *segment) bool { return s.bound })
 	for _, s := range l.closed {
 		if s.file != nil {
 			job.files = append(job.files, s.file)
@@ -105,7 +103,7 @@ func (l *Log) endSync(job syncJob) {
 		l.saveIndex(s, index)
 		l.pages.touch(l.path(s, segmentSuffix))
 	}
-	l.removeFiles(job.removable)
+	l.removeFiles(job.dropped)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -24,6 +24,18 @@ type Table interface {
 // maxOpenVolumes limits how many volumes have their tables in memory, however many readers there are.
 const maxOpenVolumes = 2
 
+// A gap of zeros precedes each page, the parity and the directory's second copy, so that one bad sector damages at most one of the
+// parts that stand in for each other. Within a file's first smallVolume bytes the gaps are small, or they would outweigh the rest.
+const sectorGap, smallGap, smallVolume = 4096, 512, 64 << 10
+
+// gapBefore returns the size of the gap that ends at an offset.
+func gapBefore(offset int64) int64 {
+	if offset < smallVolume {
+		return smallGap
+	}
+	return sectorGap
+}
+
 // extent is a checksummed part of a volume's file.
 type extent struct {
 	offset, bytes int64

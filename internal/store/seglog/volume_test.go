@@ -39,12 +39,23 @@ func logOfVolumes(files disk.FS, volumes int) *Log {
 		testkit.OK(l.Append([]Entry{{Index: l.LastIndex() + 1, Term: 1, Data: []byte("entry")}}))
 	}
 	for _, s := range l.Segments()[:volumes] {
-		b := testkit.Must(l.Bind(s.First))
-		for range s.Last + 1 - s.First {
-			testkit.OK(b.Add([]byte("entry"), 1))
+		var d directory
+		var content []byte
+		add := func(part string, entries uint64) extent {
+			if entries == 0 {
+				content = append(content, make([]byte, smallGap)...)
+			}
+			content = append(content, part...)
+			return extent{bytes: int64(len(part)), sum: crc.Of([]byte(part)), end: entries}
 		}
-		testkit.OK(b.Finish([][]byte{[]byte("two"), []byte("pages")}, []Segment{s}))
-		b.Close()
+		for range s.Last + 1 - s.First {
+			d.chunks = append(d.chunks, add("entry", 1))
+		}
+		d.pages, d.parity = []extent{add("page", 0)}, add("page", 0)
+		file := &segment{id: l.newID(), first: s.First, form: formVolume}
+		frame := d.encode(file.id)
+		file.length = uint64(len(frame))
+		testkit.OK(l.replace(s, file, slices.Concat(content, frame, make([]byte, smallGap), frame)))
 	}
 	return l
 }
@@ -72,9 +83,6 @@ func FuzzVolumeDirectory(f *testing.F) {
 			if next, err := l.Scrub(at, 1<<10); next <= at || next > last+1 {
 				t.Fatalf("the scrub goes from %d to %d: %v", at, next, err)
 			}
-		}
-		if p, _, err := l.Export(1, 0); err == nil && len(p.Slice.Parts) > 0 && crc.Of(p.Data[:p.Slice.Parts[0].Bytes]) != p.Slice.Parts[0].Sum {
-			t.Fatal("a damaged part was exported")
 		}
 	})
 }
@@ -141,41 +149,6 @@ func TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead(t *testing.T) {
 		readEachVolumeAtOnce(t, l, 20*time.Millisecond)
 		if opened.Load() != volumes {
 			t.Errorf("%d tables were opened", opened.Load())
-		}
-	})
-}
-
-func TestBug1031ABillerWaitsForNoOtherReadersVolumes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const volumes, opening = 20, 500 * time.Millisecond
-		l := logOfVolumes(memdisk.New(1), volumes)
-		l.openTable = func(iter.Seq2[[]byte, error]) (Table, error) {
-			time.Sleep(opening)
-			return loneEntry{}, nil
-		}
-		var readers sync.WaitGroup
-		defer readers.Wait()
-		for _, s := range l.Segments()[4:volumes] {
-			readers.Go(func() {
-				for range 200 {
-					testkit.Must(l.Read(s.First, s.First+1, 0))
-					time.Sleep(20 * time.Millisecond)
-				}
-			})
-		}
-		time.Sleep(time.Second)
-		for _, s := range l.Segments()[:4] {
-			var waited time.Duration
-			for at := s.First; at <= s.Last; at++ {
-				began := time.Now()
-				l.Favour(at)
-				testkit.Must(l.Read(at, at+1, 0))
-				waited += time.Since(began)
-				time.Sleep(300 * time.Millisecond)
-			}
-			if waited > 2*opening {
-				t.Errorf("the biller waited %v for the volume at entry %d", waited, s.First)
-			}
 		}
 	})
 }

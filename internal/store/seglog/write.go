@@ -29,7 +29,6 @@ func (l *Log) Append(entries []Entry) error {
 	}
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	l.endAdoption()
 	err := l.cutAt(entries[0].Index)
 	for err == nil && len(entries) > 0 {
 		var n int

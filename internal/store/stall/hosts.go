@@ -38,19 +38,21 @@ type HostList struct {
 // ListHosts describes the chosen producers that are in the minimum. The producers that have left cost no
 // time here: Page adds them, off the loop.
 func (v *View) ListHosts(q HostQuery) *HostList {
-	list := &HostList{query: q, table: v.Applied.Snapshot(), members: map[event.Producer]cell.Host{}}
-	list.counts.Retired, list.counts.Lost = list.table.Departed()
-	list.counts.Dropped = list.table.Dropped()
+	list := &HostList{query: q, members: map[event.Producer]cell.Host{}}
+	var chosen []*ledger.Producer
 	for _, p := range v.Applied.Minimum() {
-		if states[p.State] == cell.StateFenced {
+		if p.State == wire.State_STATE_FENCED {
 			list.counts.Fenced++
 		} else {
 			list.counts.Live++
 		}
 		if q.wantsHost(p.Host) && q.wantsState(states[p.State]) {
-			list.members[p.Producer] = v.describe(p, q.Host != "")
+			chosen, list.members[p.Producer] = append(chosen, p), v.describe(p, q.Host != "")
 		}
 	}
+	list.table = v.Applied.SnapshotOf(chosen)
+	list.counts.Retired, list.counts.Lost = list.table.Departed()
+	list.counts.Dropped = list.table.Dropped()
 	return list
 }
 
@@ -92,7 +94,7 @@ func rowOf(p *ledger.Producer) cell.Host {
 // thousands of hosts they would be most of the reply.
 func (v *View) describe(p *ledger.Producer, withWords bool) cell.Host {
 	h, why := rowOf(p), v.Explain(p)
-	h.Reason, h.Cause, h.HostUp = why.Reason, why.Cause, v.hostIsUp(p.Host)
+	h.Reason, h.Cause, h.HostUp, h.Labels = why.Reason, why.Cause, v.hostIsUp(p.Host), p.Labels
 	if c, ok := v.Leader.Connection(p.Producer, v.Now); ok {
 		h.Connected, h.AgentVersion = true, c.AgentVersion
 	}

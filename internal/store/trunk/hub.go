@@ -27,6 +27,8 @@ type Hub struct {
 	// Delivered, if set, is called once the sessions have taken the messages of a frame.
 	Delivered func()
 
+	neighbours neighbours
+
 	mu       sync.RWMutex
 	offered  []*arrival
 	sessions map[uint64]*Session // by token
@@ -46,7 +48,7 @@ func (h *Hub) Serve(ctx context.Context, conn *link.Conn, _ link.Peer) {
 	}
 	a := &arrival{relay.Offer{Via: first.Replica, Trunk: first.Trunk}, newPipe(conn)}
 	defer h.withdraw(a)
-	var trips gauge
+	trips := gauge{addr: first.Replica, neighbours: &h.neighbours}
 	a.run(ctx, relaySilence, func(frame *wire.TrunkFrame) {
 		at := now()
 		if trips.echoed(time.Duration(frame.Ping), at) {

@@ -4,7 +4,7 @@
 // once. Package relay has the protocol that makes up for what a trunk loses. The invariants are:
 //
 //  1. Nothing waits for a trunk. A message that finds its trunk gone or full is dropped.
-//  2. A session is offered only a trunk that is alive and short. When a trunk ends, its sessions are told.
+//  2. A session is offered only a trunk that is alive, from a replica that is near. When a trunk ends, its sessions are told.
 package trunk
 
 import (

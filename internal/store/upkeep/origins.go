@@ -68,8 +68,8 @@ func (o *Origins) Rewinds() bool {
 }
 
 // rewindTo returns the state that a recovery must start from if some entry is damaged, has been applied and is still awaited.
-// The zero position is the empty state. The anchor may be inside the damage, since one bad bit spoils a whole packed
-// segment. The log then ends at the anchor, and expires up to there.
+// The zero position is the empty state. The anchor may be inside the damage, since a whole
+// segment may be lost. The log then ends at the anchor, and expires up to there.
 func (o *Origins) rewindTo(v View) (origin datadir.Position, ok bool) {
 	if len(o.damage.spans) == 0 || !v.Running || o.copying(v) {
 		return origin, false

@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-// handshakeSlots limits the TLS handshakes that compute at once. When thousands of hosts connect
+// handshakeSlots limits a Net's TLS handshakes that compute at once. When thousands of hosts connect
 // together, theirs would otherwise fill the scheduler's queue ahead of the replicas' heartbeats.
 // It goes by the processors that the program starts with, which under a CPU limit are fewer than the machine's.
-var handshakeSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+var handshakeSlots = max(1, runtime.GOMAXPROCS(0)/2)
 
 // Rank says how long a client's handshakes can wait at a crowded server. The client states it in its TLS hello, as an
 // application protocol that the server never selects. A rank only ever puts its client further back.
@@ -28,12 +28,14 @@ const (
 
 // handshakeQueues has the queues that each rank's handshakes pass through, of which the last is the slots. A handshake keeps
 // its place in each queue until it has a slot. So only a few of the hosts' thousands are ever ahead of a replica's.
-var handshakeQueues = queuesBefore(handshakeSlots)
+type handshakeQueues map[Rank][]chan struct{}
 
-func queuesBefore(slots chan struct{}) map[Rank][]chan struct{} {
-	hosts, idle := make(chan struct{}, cap(slots)), make(chan struct{}, 1)
-	return map[Rank][]chan struct{}{FirstRank: {slots}, HostRank: {hosts, slots}, IdleRank: {idle, hosts, slots}}
+func newHandshakeQueues(size int) handshakeQueues {
+	slots, hosts, idle := make(chan struct{}, size), make(chan struct{}, size), make(chan struct{}, 1)
+	return handshakeQueues{FirstRank: {slots}, HostRank: {hosts, slots}, IdleRank: {idle, hosts, slots}}
 }
+
+func (q handshakeQueues) slots() chan struct{} { return q[FirstRank][0] }
 
 // A handshake that has waited this long for a slot is dropped, or the queue would end up holding only clients that have
 // given up. A host waits for hostDialTimeout, with one handshake to each replica, so a whole cell can queue and none is wasted.
@@ -50,16 +52,16 @@ func (n *Net) Ranked(rank Rank) *Net {
 	return &ranked
 }
 
-func rankOf(protocols []string) Rank {
-	if len(protocols) == 1 && handshakeQueues[Rank(protocols[0])] != nil {
+func (q handshakeQueues) rankOf(protocols []string) Rank {
+	if len(protocols) == 1 && q[Rank(protocols[0])] != nil {
 		return Rank(protocols[0])
 	}
 	return FirstRank
 }
 
-// HandshakesWaiting reports whether hosts that look for the leader are queueing for handshakes with this process.
-func HandshakesWaiting() bool {
-	hosts := handshakeQueues[HostRank][0]
+// HandshakesWaiting reports whether hosts that look for the leader are queueing for handshakes with this Net.
+func (n *Net) HandshakesWaiting() bool {
+	hosts := n.handshakes[HostRank][0]
 	return len(hosts) == cap(hosts)
 }
 
@@ -69,6 +71,7 @@ var errCrowded = errors.New("too many handshakes are waiting")
 type gatedListener struct {
 	net.Listener
 	reviewer *reviewer
+	queues   handshakeQueues
 }
 
 func (l gatedListener) Accept() (net.Conn, error) {
@@ -76,13 +79,14 @@ func (l gatedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gatedConn{Conn: &reviewedConn{Conn: conn, by: l.reviewer}}, nil
+	return &gatedConn{Conn: &reviewedConn{Conn: conn, by: l.reviewer}, queues: l.queues}, nil
 }
 
 // gatedConn holds a slot from its client's hello until it next uses the network, so a slow or
 // silent client keeps none.
 type gatedConn struct {
 	net.Conn
+	queues  handshakeQueues
 	holding atomic.Bool
 }
 
@@ -94,7 +98,7 @@ func (c *gatedConn) takeSlot(rank Rank) error {
 	if rank == FirstRank {
 		wait = handshakeWait
 	}
-	if !awaitSlot(handshakeQueues[rank], time.After(wait)) {
+	if !awaitSlot(c.queues[rank], time.After(wait)) {
 		_ = c.Close() // before TLS sends an alert, which the client would take for a refusal
 		return errCrowded
 	}
@@ -118,7 +122,7 @@ func awaitSlot(queues []chan struct{}, late <-chan time.Time) bool {
 
 func (c *gatedConn) freeSlot() {
 	if c.holding.Load() && c.holding.Swap(false) {
-		<-handshakeSlots
+		<-c.queues.slots()
 	}
 }
 

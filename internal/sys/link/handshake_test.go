@@ -10,17 +10,20 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestAHandshakeKeepsItsSlotOnlyWhileItComputes(t *testing.T) {
+	queues := newHandshakeQueues(handshakeSlots)
 	open := func() (*gatedConn, net.Conn) {
 		server, client := net.Pipe()
-		conn := &gatedConn{Conn: server}
+		conn := &gatedConn{Conn: server, queues: queues}
 		t.Cleanup(func() { _ = conn.Close() })
 		return conn, client
 	}
 	var first *gatedConn
-	for range cap(handshakeSlots) {
+	for range handshakeSlots {
 		if first, _ = open(); first.takeSlot(FirstRank) != nil {
 			t.Fatal("a free slot was refused")
 		}
@@ -45,30 +48,37 @@ func TestHandshakesLeaveProcessorsFreeUnderACPULimit(t *testing.T) {
 		if output, err := limited.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}
-	} else if slots := cap(handshakeSlots); slots != 1 {
+	} else if slots := cap(testkit.Must(New(Options{})).handshakes.slots()); slots != 1 {
 		t.Fatalf("%d handshakes compute at once on two processors", slots)
 	}
 }
 
+func TestBug4202TheServersOfOneProcessDoNotShareSlots(t *testing.T) {
+	crowded, other := testkit.Must(New(Options{})), testkit.Must(New(Options{}))
+	for range handshakeSlots {
+		crowded.handshakes.slots() <- struct{}{}
+	}
+	server, _ := net.Pipe()
+	testkit.Check(t, (&gatedConn{Conn: server, queues: other.handshakes}).takeSlot(FirstRank))
+}
+
 func TestHostsHandshakesQueueBehindOthersAndAreNotDropped(t *testing.T) {
-	usual := handshakeQueues
-	defer func() { handshakeQueues = usual }()
 	synctest.Test(t, func(t *testing.T) {
-		slots, served := make(chan struct{}, 1), make(chan Rank)
-		handshakeQueues = queuesBefore(slots)
+		queues := newHandshakeQueues(1)
+		slots, served := queues.slots(), make(chan Rank)
 		slots <- struct{}{}
 		arrivals := []Rank{IdleRank, IdleRank, IdleRank, HostRank, HostRank, HostRank, FirstRank}
 		for _, rank := range arrivals {
 			go func() {
 				server, _ := net.Pipe()
-				if err := (&gatedConn{Conn: server}).takeSlot(rankOf([]string{string(rank)})); err != nil {
+				if err := (&gatedConn{Conn: server, queues: queues}).takeSlot(queues.rankOf([]string{string(rank)})); err != nil {
 					t.Errorf("%q: %v", rank, err)
 				}
 				served <- rank
 			}()
 			time.Sleep(handshakeWait - time.Millisecond)
 		}
-		if !HandshakesWaiting() {
+		if !(&Net{handshakes: queues}).HandshakesWaiting() {
 			t.Error("no host is said to wait")
 		}
 		var order []Rank

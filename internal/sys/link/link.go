@@ -60,11 +60,13 @@ type Net struct {
 	beat     clock.Beat
 
 	localUsers localuser.Policy
+	handshakes handshakeQueues
 }
 
 // New loads the certificates, if there are any.
 func New(options Options) (*Net, error) {
 	n := &Net{options: options, beat: clock.NewBeat(), lapses: new(lapses), dates: &dates{began: time.Now()}, servers: &serverKeys{byAddr: map[string][2]string{}}}
+	n.handshakes = newHandshakeQueues(handshakeSlots)
 	var err error
 	if n.localUsers, err = localuser.NewPolicy(options.LocalGroup); err != nil {
 		return nil, err

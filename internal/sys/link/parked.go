@@ -38,7 +38,7 @@ func (u *unreader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Adopt lets a stream from ListenPolled be parked. Its sends then never wait: see WhenSent.
+// Adopt lets a stream from ListenPolled be parked. Its sends must be small, and then never wait: see WhenSent.
 func (c *Conn) Adopt() error {
 	socket := c.socket
 	for {
@@ -52,6 +52,7 @@ func (c *Conn) Adopt() error {
 	if !ok {
 		return fmt.Errorf("a stream over %T cannot be parked", socket)
 	}
+	_ = control(polled.Conn, resendSteadily) // a Unix socket loses nothing, and any other is only slower without it
 	early, _ := c.in.Peek(c.in.Buffered())
 	c.unread = &unreader{early: slices.Concat(early), socket: c.socket}
 	c.in = bufio.NewReaderSize(c.unread, headerBytes)

@@ -70,11 +70,11 @@ func (n *Net) listen(addr string, wrap func(net.Listener) net.Listener) (net.Lis
 	if n.keys == nil {
 		return l, nil
 	}
-	return tls.NewListener(gatedListener{l, n.reviewer}, &tls.Config{
+	return tls.NewListener(gatedListener{l, n.reviewer, n.handshakes}, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			conn := hello.Conn.(*gatedConn)
-			if err := conn.takeSlot(rankOf(hello.SupportedProtos)); err != nil {
+			if err := conn.takeSlot(n.handshakes.rankOf(hello.SupportedProtos)); err != nil {
 				return nil, err
 			}
 			config, _ := n.keys.current() // it has loaded before

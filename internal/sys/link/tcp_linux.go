@@ -33,6 +33,16 @@ func (c *Conn) UseBBR() error {
 	return control(c.socket, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 }
 
+// resendSteadily is for a socket that sends only small messages. TCP doubles its wait each time that a packet is lost again,
+// so a second of overload can silence a connection for four. With this option the first eight waits are all about 200 ms.
+// Linux ignores the option under BBR, and Reno is the one congestion control that every process may choose.
+func resendSteadily(fd int) error {
+	return errors.Join(
+		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1),
+	)
+}
+
 // control runs do on the descriptor under a socket.
 func control(socket net.Conn, do func(fd int) error) error {
 	switch s := socket.(type) {

@@ -68,6 +68,16 @@ func (r *Roster) AwaitsName() bool { return r.cell == 0 && r.name != "" }
 // Addrs returns every address to try, the given ones first. A foreign one stays, as it may move back.
 func (r *Roster) Addrs() []string { return slices.Concat(r.given, r.learned) }
 
+// Beside returns the addresses of the other replicas. A replica can have both an advertised address and a given one,
+// so these are of the same kind as addr.
+func (r *Roster) Beside(addr string) []string {
+	addrs := r.members
+	if !slices.Contains(addrs, addr) {
+		addrs = r.given
+	}
+	return slices.DeleteFunc(slices.Clone(addrs), func(other string) bool { return other == addr })
+}
+
 // Size estimates the number of replicas, each of which may have two addresses.
 func (r *Roster) Size() int { return max(len(r.given), len(r.learned), len(r.members)) }
 

@@ -212,12 +212,12 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 
 // mayBeListedRetry reports whether a billed event that lands again is within the stated limit of a recovered cell. A journal
 // must have saved a retry as a new event, and the first try must be part of a declared loss. The retry must also be
-// moved out of a closed window, since that is what makes the biller list its meters as maybe_billed.
+// on the bill's list: either moved out of a closed window, which makes it maybe_billed, or marked as guessed.
 func (h *history) mayBeListedRetry(f *fact, at place) bool {
 	was := h.earlier.landed[f]
 	first := h.find(was.Producer)
 	declaredLost := first != nil && first.loss != nil && first.seq < was.seq
-	return len(f.savedAgain) > 0 && !h.has(f) && declaredLost && at.billed() < h.billedFor(f.event.Tenant)
+	return len(f.savedAgain) > 0 && !h.has(f) && declaredLost && (at.billed() < h.billedFor(f.event.Tenant) || at.guessed)
 }
 
 // checkRepeats fails a supposed retry that is really the billed record, which the biller's record names.

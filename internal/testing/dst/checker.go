@@ -41,6 +41,9 @@ type identity struct {
 	flipped   bool            // a bit of one of its disks
 	struckIDs []string        // the files of ids in which one was flipped
 	badClock  bool
+	// watchedAt is when a journal that could write last looked at the clock. absences are the gaps of over maxSkew up to a start.
+	watchedAt event.Time
+	absences  [][2]event.Time
 	// A sealed copy has been landed from another machine.
 	adoptedCopy bool
 	wrongStamps []stamp // made by a wrong clock while the time was not known

@@ -15,7 +15,7 @@ import (
 func (h *host) compare(near *conn, request *wire.ReadRequest) {
 	h.reached["journal compared with the log"]++
 	h.tell("%s compares its journal with the log", h.name)
-	h.ship, near.busy, near.heardAt = near, h.mustWait, h.now
+	near.busy, near.heardAt = h.mustWait, h.now
 	near.receive = func(message any) {
 		err := io.EOF
 		if frame, open := message.(*wire.ReadFrame); open {
@@ -28,6 +28,23 @@ func (h *host) compare(near *conn, request *wire.ReadRequest) {
 	}
 	near.deadline(func() time.Duration { return 5 * time.Second })
 	near.send(request)
+}
+
+// readBeside begins any reading that a welcome calls for.
+func (h *host) readBeside(from *replica) error {
+	request := h.shipper.Reading()
+	if request == nil {
+		return nil
+	}
+	near, far := h.process.dial(from.machine)
+	if near == nil {
+		return io.EOF
+	}
+	h.reached["ids read beside a session"]++
+	h.beside = near
+	from.serveRead(far)
+	h.compare(near, request)
+	return nil
 }
 
 // takeStep drives the part of that which needs no connection.

@@ -12,7 +12,7 @@ import (
 // cutting is what a run keeps if its biller closes at the cutoff. Its other readers go by the watermark.
 type cutting struct {
 	// unwellAt is nil unless the storms strike no host. It then has when each host was last down, recovering from a full journal,
-	// searching among dead replicas, or on a link that can go for seconds without a message. Only such a host may be passed, from about then.
+	// or on a link that can go for seconds without a message. Only such a host may be passed, from about then.
 	unwellAt map[string]event.Time
 	// seen is the highest cutoff that the reader has been given.
 	seen event.Time
@@ -44,7 +44,7 @@ func worldWithCutoff(seed uint64, story io.Writer) *world {
 	})
 	if seed%2 == 0 { // late in the storm, when hosts have been passed
 		w.rot.planned = w.oneIn(4)
-		w.plan.pack = w.plan.pack && !w.rot.planned
+		w.plan.index = w.plan.index && !w.rot.planned
 		from := 5*time.Second + w.upTo(5*time.Second)
 		w.often(300*ms, func() {
 			if w.stormy && w.now > from {
@@ -63,7 +63,7 @@ func RunWithHealthyHosts(seed uint64, story io.Writer) Result {
 	w.cutting = &cutting{unwellAt: map[string]event.Time{}}
 	w.often(ms, func() {
 		for _, h := range w.present() {
-			if h.process == nil || h.journal.AwaitsRetries(h.clock()) || h.unansweredAgain() || w.loss > 0.1 || w.blockTime > 0 {
+			if h.process == nil || h.journal.AwaitsRetries(h.clock()) || w.loss > 0.1 || h.hasThinLink() {
 				w.cutting.unwellAt[h.id.name] = w.trueTime()
 			}
 		}
@@ -71,9 +71,9 @@ func RunWithHealthyHosts(seed uint64, story io.Writer) Result {
 	return w.withHealthyHosts().play()
 }
 
-// unansweredAgain reports whether a second replica since the host's last welcome is leaving its hello unanswered. Each costs the host 2 s.
-func (h *host) unansweredAgain() bool {
-	return h.unanswered > 0 && h.ship != nil && h.now-h.ship.heardAt > 500*ms && !h.shipper.Status().Connected
+// hasThinLink is also true after a calm, while a block that set out before it is still on its way.
+func (h *host) hasThinLink() bool {
+	return h.blockTime > 0 || h.ship != nil && h.now < h.ship.peer.blockEnd
 }
 
 func (h *host) stayAway() {

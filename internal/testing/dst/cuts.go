@@ -137,7 +137,7 @@ func (h *history) checkCut(cut cell.Cut) {
 			fail("cutoff", "the window at %s passes %+v, which is at seq %d and bound %s", show(cut.Start), passed, p.seq, show(p.bound))
 		}
 		if c := h.check.cutting; c != nil && c.unwellAt != nil && c.unwellAt[passed.Host] < passed.Bound.Add(-time.Second) {
-			fail("cutoff", "the window at %s passes %v, which is healthy", show(cut.Start), passed.Producer)
+			fail("cutoff", "the window at %s passes %v at %s, which has been healthy since %s", show(cut.Start), passed.Producer, show(passed.Bound), show(c.unwellAt[passed.Host]))
 		}
 		h.check.reached["host passed by a cut"]++
 	}

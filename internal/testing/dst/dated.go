@@ -173,11 +173,16 @@ func (h *history) fits(f *fact, at place, happened event.Time, s stamp) bool {
 
 // corrected reports whether the event's time came from a clock that was in doubt, and it is billed at when that clock showed it.
 func (h *history) corrected(f *fact, at place) bool {
-	if d := f.dated; d != nil && f.saved.Moved && f.stamp.doubt != nil && f.backAtOwnTime(at) && f.event.Time.Sub(d.happened).Abs() <= h.check.allowedError() {
-		return true // it was moved under an unchecked clock, and its caller's time proved right
+	if h.mayGetOwnTimeBack(f) && f.backAtOwnTime(at) {
+		return true
 	}
 	return f.dated != nil && (f.dated.mayBeShifted() && h.fits(f, at, f.dated.happened, f.dated.stamp) ||
 		slices.ContainsFunc(f.rivals, func(r stamp) bool { return r.mayBeShifted() && h.fits(f, at, r.at, r) }))
+}
+
+// mayGetOwnTimeBack reports whether an event was moved under an unchecked clock, though its caller's time was right.
+func (h *history) mayGetOwnTimeBack(f *fact) bool {
+	return f.dated != nil && f.saved.Moved && f.stamp.doubt != nil && f.event.Time.Sub(f.dated.happened).Abs() <= h.check.allowedError()
 }
 
 // backAtOwnTime reports whether an event that its append moved lands at its caller's time. If the floor had passed that

@@ -1,5 +1,5 @@
 // Package dst is a deterministic simulation of one cell. It runs the shipped journal, shipper,
-// intake, ledger, consensus, log, packer and feed on one thread, and stands in for their drivers,
+// intake, ledger, consensus, log and feed on one thread, and stands in for their drivers,
 // clocks, network and disks. All that happens follows from one seed.
 //
 // A run founds a cell and then has one or two rounds. A round is a storm, in which faults of the

@@ -33,8 +33,7 @@ type plan struct {
 	grace, keep, retain      time.Duration
 	journalBytes, storeBytes int64
 	segmentBytes             int64
-	witness, pack, encode    bool
-	volumes, shareFiles      bool
+	witness, index, encode   bool
 	registered               bool
 	spares                   int
 	swapAfter                time.Duration
@@ -58,7 +57,7 @@ func (w *world) drawPlan() plan {
 		appendEvery: pick(w, 50*ms, 150*ms, 400*ms), diskTime: pick(w, ms, ms, 10*ms),
 		grace: pick(w, 0, 250*ms), keep: pick(w, forever, forever, forever, time.Second), retain: pick(w, forever, forever, time.Second),
 		journalBytes: pick[int64](w, 0, 0, 0, 0, 4<<10), segmentBytes: pick[int64](w, 2<<10, 8<<10, 1<<20),
-		witness: !w.oneIn(4), pack: w.oneIn(4), encode: w.oneIn(16), registered: w.oneIn(2),
+		witness: !w.oneIn(4), index: w.oneIn(4), encode: w.oneIn(16), registered: w.oneIn(2),
 	}
 	if p.retain < forever && p.segmentBytes == 2<<10 && w.oneIn(2) {
 		p.storeBytes = 3 * storeReserve
@@ -77,8 +76,8 @@ func (p plan) has(name string) bool {
 }
 
 func (p plan) String() string {
-	return fmt.Sprintf("%d replicas, witness %t, retain %v, budget %d, segments %d, packing %t; %d hosts, keep %v, budget %d, grace %v",
-		p.replicas, p.witness, p.retain, p.storeBytes, p.segmentBytes, p.pack, p.hosts, p.keep, p.journalBytes, p.grace)
+	return fmt.Sprintf("%d replicas, witness %t, retain %v, budget %d, segments %d, catalogs %t; %d hosts, keep %v, budget %d, grace %v",
+		p.replicas, p.witness, p.retain, p.storeBytes, p.segmentBytes, p.index, p.hosts, p.keep, p.journalBytes, p.grace)
 }
 
 // fault strikes once, and returns what it struck, or "" if it could not.

@@ -38,12 +38,14 @@ type history struct {
 	columns     event.Columns
 	lastStamped map[*host]*fact
 	cuts        cutHistory
+	generations generations
 }
 
 // committed is one entry.
 type committed struct {
 	term      uint64
 	data      []byte
+	expanded  *wire.Entry // with only ordinary blocks; nil if the entry is void
 	rows      []row
 	watermark event.Time // after it
 	cutoff    event.Time // likewise
@@ -129,6 +131,8 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 	c := committed{term: term, data: data}
 	if e := parse(data); len(data) > 0 && e.Term == term {
 		h.takeLevel(index, e)
+		h.expand(index, e)
+		c.expanded = e
 		c.rows = h.rows(e)
 		checked := len(h.repeats)
 		h.checkDue(e, c.rows)
@@ -388,12 +392,15 @@ func (h *history) checkAwaited() {
 		if _, landed := h.landed[f]; landed || f.host.irregular || f.saved.Seq == 0 {
 			return true
 		}
-		p := h.find(event.Producer{Host: f.host.name, Epoch: f.saved.Epoch})
+		p, latest := h.find(event.Producer{Host: f.host.name, Epoch: f.saved.Epoch}), f.saved.Time
+		if h.mayGetOwnTimeBack(f) {
+			latest = max(latest, f.event.Time)
+		}
 		switch {
 		case p != nil && p.left:
 			fail("P6", "%v has retired, and %v has not landed", p.Producer, f)
 		case f.mayBeShifted(), f.ungranted: // its landing is checked all the same
-		case p != nil && f.saved.Time < p.bound, f.saved.Time < h.watermark:
+		case p != nil && latest < p.bound, latest < h.watermark:
 			fail("P5", "%v has not landed, and its bound or the watermark, %s, has passed it", f, show(h.watermark))
 		}
 		return false

@@ -31,7 +31,6 @@ type host struct {
 	adopt, rejoin bool        // how the process is next started
 	grants        bool        // its process goes by them
 	welcomedIn    uint64      // the life of the cell that last took its journal
-	unanswered    int         // hellos since the last session
 	promised      event.Time  // the highest bound that it has sent
 	copied        bool        // the disk is a file-by-file copy
 	doubt         *doubt      // nil while its journal knows the time
@@ -47,6 +46,7 @@ type agent struct {
 	backingOff       bool
 	waits            int // counts the waits between attempts
 	ship             *conn
+	beside           *conn // of a reading beside that session
 	idleConns        map[string]*conn
 	openedAt         time.Duration // on the boot-time clock
 	writing, tending bool
@@ -106,8 +106,12 @@ func (h *host) open() error {
 	}
 	h.agent = &agent{idleConns: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{
 		Cell: cellName, Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, FenceAfter: fenceAfter, Jitter: h.upTo, IdleTo: h.hasIdle,
+		OnFault: misnumbered,
 	})}
 	h.openedAt = h.clock().Boot
+	if from, now := h.id.watchedAt, h.trueTime(); from != event.Unset && now.Sub(from) > maxSkew {
+		h.id.absences = append(h.id.absences, [2]event.Time{from, now})
+	}
 	h.checkSandboxes()
 	p.settle = h.work
 	p.after(0, h.connect)
@@ -175,7 +179,9 @@ func (h *host) tend() {
 		h.kill()
 		return
 	}
-	h.noteLook()
+	if h.noteLook(); h.journal.Failed() == nil {
+		h.id.watchedAt = h.trueTime()
+	}
 	h.chore(h.journal.NextMark(h.clock()), func() {
 		if h.oneIn(8) {
 			_ = h.journal.Trim(h.clock()) // like all chores, it is tried again
@@ -231,9 +237,13 @@ func (h *host) connect() {
 	to := h.replicaAt(name)
 	if idle := h.idleConns[attempt.Addr]; idle != nil && attempt.Read == nil {
 		delete(h.idleConns, attempt.Addr)
-		h.reached["hello on an idle connection"]++
-		h.greet(idle, to, attempt)
-		return
+		// A machine that has rebooted resets the connection, and the producer then dials it in the same attempt.
+		if reset := !idle.peer.owner.alive() && to.process.alive() && h.reaches(attempt.Addr, to); !reset {
+			h.reached["hello on an idle connection"]++
+			h.greet(idle, to, attempt)
+			return
+		}
+		idle.close()
 	}
 	if !h.reaches(attempt.Addr, to) {
 		h.process.after(attempt.Patience, func() { h.disconnect(errors.New("the dial timed out")) })
@@ -249,6 +259,7 @@ func (h *host) connect() {
 	}
 	if attempt.Read != nil {
 		to.serveRead(far)
+		h.ship = near
 		h.compare(near, attempt.Read)
 		return
 	}
@@ -294,6 +305,7 @@ func (h *host) greet(near *conn, to *replica, attempt shipper.Attempt) {
 		return h.shipper.WelcomeSilence()
 	})
 	near.send(attempt.Hello)
+	h.lookAround(near, h.now)
 }
 
 func (h *host) mustWait(message any) bool { return h.writing && exclusive(message) }
@@ -321,7 +333,7 @@ func (h *host) receive(from *replica, message any) error {
 		return err
 	}
 	h.process.after(0, h.tend)
-	return nil
+	return h.readBeside(from)
 }
 
 func standing(s *wire.Standing) string {
@@ -330,13 +342,9 @@ func standing(s *wire.Standing) string {
 
 func (h *host) disconnect(cause error) {
 	h.ship.close()
-	h.ship = nil
+	h.beside.close()
+	h.ship, h.beside = nil, nil
 	before := h.shipper.Status()
-	if before.Connected {
-		h.unanswered = 0
-	} else if errors.Is(cause, io.EOF) {
-		h.unanswered++
-	}
 	if before.Connected || errors.Is(cause, shipper.ErrDenied) || h.disposing != nil {
 		h.tell("%s disconnects: %v", h.name, cause)
 	}

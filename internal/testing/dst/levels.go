@@ -28,7 +28,7 @@ func RunWithUpgrade(seed uint64, story io.Writer) Result {
 	recovers := w.oneIn(2)
 	if recovers {
 		w.plan.faults = append(w.plan.faults, faultNamed("majority destroyed"))
-		w.rot.planned = !w.plan.pack && w.oneIn(2)
+		w.rot.planned = !w.plan.index && w.oneIn(2)
 	}
 	unheard := recovers && !w.rot.planned // the level rises only while the survivor is cut off
 	w.often(pick(w, 50*ms, 200*ms, time.Second), func() {

@@ -3,6 +3,7 @@ package dst
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
@@ -36,17 +37,39 @@ func (h *host) keepIdle() {
 		}
 	}
 	for _, addr := range addrs {
-		to := h.replicaAt(addr)
-		if h.idleConns[addr] != nil || !h.reaches(addr, to) {
-			continue
-		}
-		if near, far := h.process.dial(to.machine); near != nil {
-			to.serveShip(far)
-			to.listen(far)
-			h.addIdle(addr, near)
-			h.shipper.IdleOpened(addr)
+		h.dialIdle(addr)
+	}
+}
+
+func (h *host) dialIdle(addr string) {
+	to := h.replicaAt(strings.TrimPrefix(addr, throughNAT))
+	if h.idleConns[addr] != nil || !h.reaches(addr, to) {
+		return
+	}
+	if near, far := h.process.dial(to.machine); near != nil {
+		to.serveShip(far)
+		to.listen(far)
+		h.addIdle(addr, near)
+		h.shipper.IdleOpened(addr)
+	}
+}
+
+// lookAround does what the producer's does, for as long as c is the host's connection. It last looked, or greeted, at a time.
+func (h *host) lookAround(c *conn, lookedAt time.Duration) {
+	if h.ship != c {
+		return
+	}
+	if h.now >= max(c.heardAt, lookedAt)+h.shipper.LookAfter() {
+		lookedAt = h.now
+		h.reached["host looked around"]++
+		for _, addr := range h.shipper.Others() {
+			if idle := h.idleConns[addr]; idle != nil {
+				idle.send(&wire.Up{Listens: true})
+			}
+			h.dialIdle(addr)
 		}
 	}
+	h.process.after(max(c.heardAt, lookedAt)+h.shipper.LookAfter()-h.now, func() { h.lookAround(c, lookedAt) })
 }
 
 func (h *host) addIdle(addr string, c *conn) {

@@ -66,7 +66,9 @@ func (s source) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.R
 
 func (s source) Registered(string) bool { return false } // the simulation's readers take no turns
 
-func (s source) History() feed.History { return feed.History{Log: s.core.Log(), Index: s.index} }
+func (s source) History() feed.History {
+	return feed.History{Log: s.core.Log(), Index: s.index, Definitions: s.definitions}
+}
 
 func (s source) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {
 	l, index := s.intake.Ledger()
@@ -78,6 +80,11 @@ func (s source) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) 
 	l, _ := s.intake.Ledger()
 	w, losses := l.Open(start, start.Add(window))
 	return w.Wire(), losses, l.Watermark() < start.Add(window)
+}
+
+func (s source) Amendments() int {
+	l, _ := s.intake.Ledger()
+	return len(l.Amendments())
 }
 
 func (s source) Early(start event.Time) *wire.Early {
@@ -237,6 +244,7 @@ func (s source) page(request *wire.ReadRequest) (from, to cell.Cursor, err error
 		fail("P3", "%s serves up to entry %d, and %d are committed", s.name, to.Index-1, h.last())
 	}
 	h.checkFrameLevel(frame)
+	s.checkDefinitions(frame)
 	h.checkFrameCuts(s, from, frame)
 	var got, want []row
 	for i := from.Index; i <= min(to.Index, h.last()); i++ {
@@ -264,4 +272,24 @@ func (s source) page(request *wire.ReadRequest) (from, to cell.Cursor, err error
 		fail("P5", "%s gives the watermark at %+v as %s, and it is %s", s.name, to, show(w), show(h.entries[to.Index-1].watermark))
 	}
 	return from, to, nil
+}
+
+// checkDefinitions decodes a stream's first frame as a new reader would, which verifies the checksums of its numbered blocks.
+func (s source) checkDefinitions(frame *wire.ReadFrame) {
+	var e entry.Entry
+	tables, err := new(entry.Tables).FollowFrame(frame, &e, nil)
+	must(err)
+	var c event.Columns
+	for _, logged := range frame.Entries {
+		must(e.Parse(logged.Entry))
+		tables = e.TakeTables(tables)
+		for run := range e.Runs(0, e.Events) {
+			if err := run.Decode(&c); err != nil {
+				fail("P3", "%s serves an entry %d that its reader cannot decode: %v", s.name, logged.Index, err)
+			}
+		}
+	}
+	if len(frame.Prefaces) > 0 {
+		s.reached["frame with earlier definitions"]++
+	}
 }

@@ -85,10 +85,10 @@ func TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice(t *testing.T) {
 // rewrite changes an event in the committed entries.
 func (h *history) rewrite(f *fact, change func(*event.Event)) {
 	for i, c := range h.entries {
-		if !slices.ContainsFunc(c.rows, func(r row) bool { return r.fact == f }) {
+		if len(c.rows) == 0 { // every other entry gets ordinary blocks, as a later one may need the definitions of one that changes
 			continue
 		}
-		entry := parse(c.data)
+		entry := c.expanded
 		for _, b := range entry.Batches {
 			if b.Count == 0 {
 				continue

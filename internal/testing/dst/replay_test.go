@@ -24,13 +24,14 @@ const replayAddr = "127.0.0.1:1"
 // replay serves one life's committed log through the shipped feed, as far as it has been revealed.
 // It is a feed.Source and a net.Listener.
 type replay struct {
-	life    *history
-	applied atomic.Uint64
-	ledger  replayedLedger
-	conns   chan net.Conn
-	closed  chan struct{}
-	once    sync.Once
-	stop    func()
+	definitions feed.Definitions
+	life        *history
+	applied     atomic.Uint64
+	ledger      replayedLedger
+	conns       chan net.Conn
+	closed      chan struct{}
+	once        sync.Once
+	stop        func()
 
 	mu        sync.Mutex
 	databases []cell.Database
@@ -120,13 +121,15 @@ func (r *replay) Read(lo, hi uint64, _ int, _ entry.Wanted) (records []feed.Reco
 
 func (r *replay) Registered(string) bool { return false }
 
-func (r *replay) History() feed.History { return feed.History{} }
+func (r *replay) History() feed.History { return feed.History{Definitions: &r.definitions} }
 
 func (r *replay) Unsealed(event.Time, event.Time, int) (feed.Unsealed, error) {
 	return feed.Unsealed{Index: r.Applied(), Watermark: r.watermark()}, nil
 }
 
 // OpenWindow leaves out what has landed so far, since a bill rests only on sealed windows.
+func (r *replay) Amendments() int { return 0 }
+
 func (r *replay) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {
 	return nil, nil, r.watermark() < start.Add(window)
 }

@@ -13,12 +13,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
-	"github.com/larchpoint/plimsoll/internal/store/numbered"
-	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
-	"github.com/larchpoint/plimsoll/internal/store/supply"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -35,7 +33,7 @@ type replica struct {
 	core         *consensus.Core
 	intake       *intake.Core
 	index        *catalog.Index
-	packing      *supply.Worker
+	definitions  *feed.Definitions
 	level        int // that its process states
 	polling      bool
 	announcement *wire.Announcement // nil unless it leads
@@ -66,7 +64,7 @@ func (r *replica) open() (err error) {
 	})
 	cfg := consensus.Config{
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},
-		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes, Unpack: pack.Unpack, OpenTable: numbered.OpenTable},
+		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes},
 		Rand:     rand.New(rand.NewPCG(r.rand.Uint64(), 0)), Log: r.logger(r.name),
 		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes, Level: r.level, SwapAfter: r.plan.swapAfter,
 	}
@@ -79,11 +77,18 @@ func (r *replica) open() (err error) {
 	p.settle, r.polling = r.work, false
 	p.every(consensus.TickEvery, func() { r.core.Tick(r.clock()) })
 	p.after(ms, r.checkWitness)
-	r.index = catalog.New(r.core.Log())
-	if r.plan.pack {
-		r.startPacking()
+	r.index, r.definitions = catalog.New(r.core.Log()), new(feed.Definitions)
+	if r.plan.index {
+		p.every(time.Second, r.indexSegment)
 	}
 	return nil
+}
+
+func (r *replica) indexSegment() {
+	indexed, err := r.index.Step(r.core.View().Stored, window, func() error { return nil })
+	if r.noteDamage(err); indexed && err == nil {
+		r.reached["segment indexed"]++
+	}
 }
 
 // checkWitness fails a false alarm. With a peer dead, that would leave `cell recover` as the only remedy.
@@ -182,6 +187,7 @@ func (r *replica) serveShip(c *conn) {
 			producer = event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}
 			checker, r.heard[producer] = intake.NewChecker(producer, window), r.now-r.lostTime
 			checker.Reserve, checker.Retain = storeReserve, r.plan.retain
+			checker.Resume(session)
 		}
 		c.send(down)
 		switch {
@@ -206,6 +212,8 @@ func (r *replica) serveShip(c *conn) {
 			if c.close(); session != nil {
 				r.intake.Close(session)
 			}
+		case hello == nil && up.Hello == nil && up.Listens:
+			r.listen(c)
 		case hello == nil && up.Hello == nil:
 			r.keepCopy(up.Copy)
 		case hello == nil && r.carry(c, up):

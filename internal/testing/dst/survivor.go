@@ -22,7 +22,7 @@ type rot struct {
 // RunWithDamagedSurvivor is Run with a recovery, from a disk that cannot read one entry with events.
 func RunWithDamagedSurvivor(seed uint64, story io.Writer) Result {
 	w := newWorld(seed, story)
-	w.rot.planned, w.plan.pack = true, false // a packed entry cannot be found by its bytes
+	w.rot.planned, w.plan.index = true, false
 	w.plan.faults = append(w.plan.faults, faultNamed("majority destroyed"))
 	return w.play()
 }

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"io"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -94,6 +95,11 @@ func (h *host) readUptime(f *fact) {
 	}
 }
 
+// isOfAbsence reports whether a caller gave a bare time at which no journal watched the clock. Such an event is marked.
+func (f *fact) isOfAbsence() bool {
+	return f.event.Hints == nil && slices.ContainsFunc(f.host.absences, func(a [2]event.Time) bool { return a[0] < f.event.Time && f.event.Time < a[1] })
+}
+
 // checkTracked holds a landed event to what its caller gave. If it is certain when the event's time was read,
 // its boot must be that of no event from another stretch.
 func (c *checker) checkTracked(f *fact, landed *event.Event) {
@@ -111,7 +117,7 @@ func (c *checker) checkTracked(f *fact, landed *event.Event) {
 	}
 	if landed.Guessed {
 		c.reached["guessed event"]++
-		if !f.host.badClock && !f.host.irregular && !c.cellClockWrong {
+		if !f.host.badClock && !f.host.irregular && !c.cellClockWrong && !f.isOfAbsence() {
 			fail("P9", "%v is guessed, though its host has had one journal and a right clock", f)
 		}
 	}

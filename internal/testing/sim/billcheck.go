@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,9 +24,11 @@ func (s span) flags() []string {
 	return []string{"--from", s.from.String(), "--to", s.to.String()}
 }
 
-// readWindows counts the closed windows, and splits them into a span for each core.
+// readWindows counts the closed windows, and splits them by their events into at most a span for each core.
 func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
 	var windows []span
+	var events []uint64 // up to the end of each window
+	var total uint64
 	if b.Workload.AtCutoff() {
 		b.Dues = report.NewBillerDues()
 	}
@@ -36,7 +37,8 @@ func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
 		if n := len(windows); n > 0 && w.Start < windows[n-1].to {
 			b.violations.Addf("P7", "the biller's database has window %s twice", w.Start)
 		}
-		windows = append(windows, span{w.Start, w.End})
+		total += w.Events
+		windows, events = append(windows, span{w.Start, w.End}), append(events, total)
 		if w.Start < b.BilledUntil && (w.End > first || w.Events > 0) {
 			b.Windows++
 			b.Listings = append(b.Listings, check.Listing{Start: w.Start, End: w.End, Drops: w.Drops})
@@ -46,9 +48,11 @@ func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
 		}
 	}, "--windows")
 	from := event.Unset // the spans leave no gap, so a row that belongs to no window is read too
-	for some := range slices.Chunk(windows, 1+len(windows)/runtime.GOMAXPROCS(0)) {
-		to := some[len(some)-1].to
-		spans, from = append(spans, span{from, to}), to
+	share, taken := 1+total/uint64(runtime.GOMAXPROCS(0)), uint64(0)
+	for i, w := range windows {
+		if events[i]-taken >= share || i == len(windows)-1 {
+			spans, from, taken = append(spans, span{from, w.to}), w.to, events[i]
+		}
 	}
 	return spans, err
 }

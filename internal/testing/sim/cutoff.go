@@ -29,7 +29,7 @@ func (o *observer) proveTime(ctx context.Context) error {
 	if !o.Workload.AtCutoff() || o.Workload.Backlog.Hosts == 0 {
 		return nil
 	}
-	if err := o.awaitLive(ctx); err != nil {
+	if err := o.awaitElapsed(ctx, leastSettle-o.settle()); err != nil {
 		return err
 	}
 	return o.command(ctx, o.patience(), o.cell, "cell", "accept-clocks")

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
@@ -47,6 +50,23 @@ func (o *observer) countElections(ctx context.Context, index int) error {
 		o.mu.Unlock()
 	}
 	return nil
+}
+
+// countAllElections records how far the term has risen in the whole run. It asks until a leader answers,
+// since the replicas may be too busy for one look, and a follower may have missed an election.
+func (o *observer) countAllElections(ctx context.Context) error {
+	return retry(ctx, o.patience(), "finding the last term", func(ctx context.Context) error {
+		statuses := o.statuses(ctx, o.layout.cells[o.cell])
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		for _, status := range statuses {
+			o.seen.Elections = max(o.seen.Elections, max(status.Term, o.firstTerm)-o.firstTerm)
+		}
+		if !slices.ContainsFunc(statuses, func(s cell.Status) bool { return s.Role == cell.Leader }) {
+			return errors.New("no leader has answered")
+		}
+		return nil
+	})
 }
 
 func (o *observer) highestTerm(ctx context.Context) (term uint64) {

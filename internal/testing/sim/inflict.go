@@ -21,7 +21,7 @@ import (
 const (
 	// The leader is looked for this long before a fault, so that every machine finds the same one.
 	lookAhead     = 100 * time.Millisecond
-	earlyLook     = 2 * time.Second // in case that look fails
+	earlyLook     = 2 * time.Second // in case that look fails or is late
 	statusTimeout = 500 * time.Millisecond
 )
 
@@ -118,30 +118,41 @@ func (s *strike) choose(ctx context.Context, candidates []*process) ([]*process,
 	if s.Target != workload.Leader && s.Target != workload.Follower {
 		return candidates, nil
 	}
-	var chosen []string
-	look := func(ctx context.Context) error {
-		found, err := s.findVictims(ctx)
-		if err == nil {
+	chosen, err := s.lookInTime(ctx, s.findVictims)
+	return slices.DeleteFunc(candidates, func(p *process) bool { return !slices.Contains(chosen, p.spec.Addr) }), err
+}
+
+// lookInTime returns the last victims that find gave before the fault's time, or else the first that it gives later.
+// A look that ends later may have seen another machine's strike, and would add a second victim.
+func (s *strike) lookInTime(ctx context.Context, find func(context.Context) ([]string, error)) (chosen []string, err error) {
+	lookUnhurried := func(ctx context.Context) error {
+		found, err := find(ctx)
+		if err == nil && (chosen == nil || s.elapsed() < s.At) {
 			chosen = found
 		}
 		return err
 	}
-	// A machine that first got an answer after another had struck would hit the successor too.
-	if len(s.Machines) > 1 && s.sleepUntil(ctx, s.At-earlyLook) == nil {
-		_ = retry(ctx, s.At-lookAhead-s.elapsed(), "finding the leader", look) // there is another look
+	look := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		return lookUnhurried(ctx)
 	}
-	err := s.sleepUntil(ctx, s.At-lookAhead)
+	// The early look waits as long as it can, so that no machine takes a slow follower for a dead one.
+	if len(s.Machines) > 1 && s.sleepUntil(ctx, s.At-earlyLook) == nil {
+		_ = retry(ctx, s.At-lookAhead-s.elapsed(), "finding the leader", lookUnhurried) // there is another look
+	}
+	err = s.sleepUntil(ctx, s.At-lookAhead)
 	if err == nil && look(ctx) != nil && chosen == nil {
 		err = retry(ctx, basePatience, "finding the leader", look)
 	}
-	return slices.DeleteFunc(candidates, func(p *process) bool { return !slices.Contains(chosen, p.spec.Addr) }), err
+	return chosen, err
 }
 
 func (s *strike) findVictims(ctx context.Context) ([]string, error) {
 	addrs := s.layout.cells[s.Workload.FaultCell()]
 	var leader cell.Status
 	var followers, others []string
-	for i, status := range s.statuses(ctx, addrs) {
+	for i, status := range s.askAll(ctx, addrs) {
 		if status.Role == cell.Leader && status.Term > leader.Term {
 			leader = status
 		}
@@ -160,10 +171,15 @@ func (s *strike) findVictims(ctx context.Context) ([]string, error) {
 	return append(followers, slices.DeleteFunc(others, func(a string) bool { return a == leader.Replica })...)[:s.Count], nil
 }
 
-// statuses asks the replicas at once. One that does not answer in time has the zero status.
+// statuses is askAll, for statusTimeout at most.
 func (r *run) statuses(ctx context.Context, addrs []string) []cell.Status {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
+	return r.askAll(ctx, addrs)
+}
+
+// askAll asks the replicas at once. One that has not answered when ctx ends has the zero status.
+func (r *run) askAll(ctx context.Context, addrs []string) []cell.Status {
 	statuses := make([]cell.Status, len(addrs))
 	var group errgroup.Group
 	for i, addr := range addrs {

@@ -160,13 +160,16 @@ func (r *run) rises(before []report.Rise, watermark, at event.Time) []report.Ris
 }
 
 // awaitLive returns at the start of live load.
-func (r *run) awaitLive(ctx context.Context) error {
+func (r *run) awaitLive(ctx context.Context) error { return r.awaitElapsed(ctx, 0) }
+
+// awaitElapsed is sleepUntil for a run that may have no start yet.
+func (r *run) awaitElapsed(ctx context.Context, at time.Duration) error {
 	for r.timeline.Load().Start == event.Unset {
 		if err := fault.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
-	return r.sleepUntil(ctx, 0)
+	return r.sleepUntil(ctx, at)
 }
 
 func (o *observer) sample(ctx context.Context) error {
@@ -260,10 +263,9 @@ func (o *observer) finish(ctx context.Context, final event.Time) error {
 			return err
 		}
 	}
-	term := o.highestTerm(ctx)
-	o.mu.Lock()
-	o.seen.Elections = max(term, o.firstTerm) - o.firstTerm
-	o.mu.Unlock()
+	if err := o.countAllElections(ctx); err != nil {
+		return err
+	}
 	return o.lease.release(ctx)
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -81,6 +82,48 @@ func TestTheFirstTermOutlastsALookThatFails(t *testing.T) {
 	o := s.observers[0]
 	if err := o.findFirstTerm(t.Context()); err != nil || o.firstTerm != 1 {
 		t.Errorf("the first term is %d: %v", o.firstTerm, err)
+	}
+}
+
+func TestBug4220TheLastTermOutlastsALookThatFails(t *testing.T) {
+	s := planned(t, "faults: [{do: kill, target: leader}]")
+	var looks atomic.Int64
+	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		switch looks.Add(1) {
+		case 1:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case 2:
+			_ = json.NewEncoder(w).Encode(cell.Status{Term: 1, Role: cell.Follower})
+		default:
+			_ = json.NewEncoder(w).Encode(cell.Status{Term: 3, Role: cell.Leader})
+		}
+	}))
+	defer busy.Close()
+	s.layout.cells[0] = []string{busy.Listener.Addr().String()}
+	o := s.observers[0]
+	o.firstTerm = 1
+	if err := o.countAllElections(t.Context()); err != nil || o.seen.Elections != 2 {
+		t.Errorf("it counts %d elections: %v", o.seen.Elections, err)
+	}
+}
+
+func TestBug4221ALookThatEndsAfterTheStrikeChoosesNoSecondVictim(t *testing.T) {
+	for takes, want := range map[time.Duration]string{lookAhead / 2: "[last]", 2 * lookAhead: "[early]", 2 * statusTimeout: "[early]"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &strike{run: &run{Config: Config{Machines: []string{"a", "b"}}}, Fault: workload.Fault{At: 3 * time.Second}}
+			s.timeline.Store(&fault.Timeline{Origin: fault.Real(), Start: fault.Real()})
+			victim := "early"
+			chosen, err := s.lookInTime(t.Context(), func(ctx context.Context) ([]string, error) {
+				if fault.Sleep(ctx, takes) != nil {
+					return []string{"another that answered"}, nil
+				}
+				defer func() { victim = "last" }()
+				return []string{victim}, nil
+			})
+			if fmt.Sprint(chosen) != want || err != nil {
+				t.Errorf("looks of %v choose %v: %v", takes, chosen, err)
+			}
+		})
 	}
 }
 

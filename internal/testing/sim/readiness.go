@@ -20,7 +20,7 @@ func (r *run) warnIfLate(ctx context.Context) {
 		if done == hosts {
 			return
 		}
-		if late := lateBy(time.Since(began), done/hosts, -r.elapsed()-settle); late > 0 {
+		if late := lateBy(time.Since(began), done/hosts, -r.elapsed()-r.settle()); late > 0 {
 			r.narrate("WARNING: %.0f%% of the hosts' preparation is done, and at this pace the start must be %s later", 100*done/hosts, late.Round(time.Second))
 			return
 		}

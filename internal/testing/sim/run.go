@@ -34,9 +34,10 @@ import (
 
 const (
 	hostsPerProcess, lightHostsPerProcess = 200, 5000
-	// settle is the time from the jump of the clocks to the start of live load. The jump costs an
-	// election and every host's connection.
-	settle = 3 * time.Second
+	// The jump of the clocks costs an election and every host's connection.
+	leastSettle = 3 * time.Second
+	// settlePerWindow is enough to close an empty window on a distant database.
+	settlePerWindow = 80 * time.Millisecond
 	// A phase fails after basePatience, and a second more for each slowestRate events of backlog.
 	basePatience = time.Minute
 	slowestRate  = 500_000
@@ -160,12 +161,21 @@ func (r *run) rereadPatience() time.Duration {
 	return r.patience() + time.Duration(float64(w.Cells)*w.Rate*float64(w.Duration)/slowestRate)
 }
 
+// settle is the time from the jump of the clocks to the start of live load. Under the cutoff, the windows of a
+// backlog's span would have closed one by one while its hosts were away. They all close after the jump instead.
+func (r *run) settle() time.Duration {
+	if w := r.Workload; w.AtCutoff() {
+		return max(leastSettle, settlePerWindow*time.Duration(int64(w.Backlog.Span/w.Window)))
+	}
+	return leastSettle
+}
+
 // firstTimeline puts a run with a backlog in the past, so far that it cannot reach the backlog's
 // start before the hosts have enrolled. A run that is given no start begins when it is ready.
 func (r *run) firstTimeline() *fault.Timeline {
 	w, t := r.Workload, &fault.Timeline{Origin: r.Start, Start: r.Start}
 	if r.Start != event.Unset {
-		t.JumpAt = r.Start.Add(-settle)
+		t.JumpAt = r.Start.Add(-r.settle())
 	}
 	if w.Backlog.Hosts > 0 {
 		from := cmp.Or(r.Start, fault.Real()).Add(-w.Backlog.Span).Window(w.Window)
@@ -278,12 +288,12 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	w, patience := r.Workload, r.patience()
 	if r.Start != event.Unset {
-		patience = -r.elapsed() - settle
+		patience = -r.elapsed() - r.settle()
 	} else if err := r.shareFirstTimeline(ctx); err != nil {
 		return err
 	}
 	if patience <= 0 {
-		return fmt.Errorf("the start, %s, has passed or is less than %s away", r.Start, settle)
+		return fmt.Errorf("the start, %s, has passed or is less than %s away", r.Start, r.settle())
 	}
 	r.narrate("starting: cells %d, replicas in each %d, hosts %d, billers %d", w.Cells, w.Replicas, w.Hosts, w.Billers)
 	if err := changeAll(r.replicas); err != nil {
@@ -324,7 +334,7 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	if r.Start != event.Unset {
 		r.background.Go(func() { r.warnIfLate(ctx) })
-		return r.awaitGroups(ctx, -r.elapsed()-settle, "getting ready before the start, which must be later", (*process).isReady)
+		return r.awaitGroups(ctx, -r.elapsed()-r.settle(), "getting ready before the start, which must be later", (*process).isReady)
 	}
 	if err := r.awaitGroups(ctx, patience, "enrolling and writing backlogs", (*process).isReady); err != nil {
 		return err

@@ -85,11 +85,11 @@ func (r *run) agreeOnStart(ctx context.Context) error {
 	}
 	notice := 500 * time.Millisecond // for the processes to get the timeline
 	if len(r.Machines) > 1 {
-		notice = settle
+		notice = leastSettle
 	}
 	t := *r.timeline.Load()
 	if t.JumpAt = fault.Real().Add(notice); r.Workload.Backlog.Hosts > 0 {
-		t.Start = t.JumpAt.Add(settle)
+		t.Start = t.JumpAt.Add(r.settle())
 	} else {
 		t.Start = r.Workload.FirstStart(t.JumpAt)
 		t.Origin = t.Start

@@ -35,11 +35,15 @@ type attempt struct {
 	content    uint32
 	hasID      bool
 	ageless    bool // it may be of any age, as a repeat would change no bill
-	Follows    bool // it is saved only if the event before it is
 	Recalled   bool // its first copy has been found among the events of another journal
 }
 
 var noHints event.Hints
+
+// IsLeftOutAfter reports whether the attempt follows an event with that result only to be left out.
+func (try *attempt) IsLeftOutAfter(previous Saved) bool {
+	return !try.hasID && (try.hints.WithPrevious && previous.Duplicate || try.hints.MarksPrevious && !previous.MayBeAnother)
+}
 
 // Describe takes an event that has been placed, and the time that its caller gave.
 func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try attempt, q retryid.Query) {
@@ -47,7 +51,6 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 	anyAge := a.byJournal || try.hints.Ageless
 	try.ageless = e.Type == event.Note || anyAge && running.Stops(e.Type) && len(e.Values) == 0
 	if !try.hasID {
-		try.Follows = try.hints.WithPrevious
 		return try, q
 	}
 	if try.truly = e.Time; e.Moved() && !e.ClockFault {
@@ -186,7 +189,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 }
 
 var (
-	// ErrIDConflict refuses an event whose id is remembered with other content.
+	// ErrIDConflict refuses an event whose id is remembered with other content, or may have been. See event.Hints.IDSince.
 	ErrIDConflict = errors.New("already used for an event with other content")
 	// ErrIDsLacking refuses an append for as long as LacksIDs.
 	ErrIDsLacking = cell.Errorf(cell.Unavailable, "nothing was saved: this journal has been replaced, restored or copied, so its ids are incomplete "+
@@ -241,13 +244,17 @@ func DuplicateOf(first retryid.Entry) Saved {
 
 // Judge finds an id, or else refuses an event that may be a retry all the same.
 func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, known bool, err error) {
+	since := try.hints.IDSince
+	earliest := cmp.Or(since, try.dated)
 	switch first, known, err = a.find(try, q); {
 	case err != nil:
 		return first, false, a.g.opt.ReadFailed(err, a.boot)
 	case known:
 		return first, true, nil
-	case try.dated != event.Unset && try.dated < a.lackedUpTo && (a.lacksAll || len(try.hints.Former) > 0):
+	case earliest != event.Unset && earliest < a.lackedUpTo && (a.lacksAll || len(try.hints.Former) > 0):
 		return first, false, ErrIDsLacking
+	case since != event.Unset && a.age.forgotten(since, since) != nil:
+		return first, false, ErrIDConflict
 	case try.ageless:
 		return first, false, nil
 	case try.hints.WasInTime && try.dated >= a.enrolled: // another journal of the host may have saved an earlier one
@@ -310,4 +317,6 @@ type Saved struct {
 	Duplicate bool        `json:"duplicate"` // its id was saved before, and this is that result
 	// Former is for a tracker. It says which of the event's former ids made it a duplicate, from 1.
 	Former uint8 `json:"-"`
+	// MayBeAnother says that an equal meter may have been saved under that id. See event.Hints.MarksPrevious.
+	MayBeAnother bool `json:"-"`
 }

@@ -49,7 +49,7 @@ func (a *Admission) findFormer(try *attempt, result *Saved) error {
 		}
 		try.Key, try.Recalled = retryid.Key(former.ID), other.Recalled
 		*result = DuplicateOf(first)
-		result.Former = uint8(i + 1)
+		result.Former, result.MayBeAnother = uint8(i+1), former.Reading != 0 && !first.Asked.IsTime()
 		return nil
 	}
 	return nil

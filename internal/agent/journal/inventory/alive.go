@@ -65,6 +65,16 @@ func (s *List) sourceIn(b stamp.BootSpan, name event.Time, unshifted bool) runni
 	return from
 }
 
+// NamesEarlierBoot reports whether an event's uptime is of an earlier boot that the journal has seen, and its time is from before
+// this boot opened the journal. A time alone cannot tell where boots overlap, as those of a container do.
+func (s *List) NamesEarlierBoot(e *event.Event, at event.Time) bool {
+	v := &s.Vitals
+	if e.Hints == nil || e.Hints.Deduced || e.Hints.Uptime.BootID == s.bootID || v.Least == 0 {
+		return false
+	}
+	return at < v.Least.At(v.Opened) && s.clocks.Walls.Saw(e.Hints.Uptime.BootID)
+}
+
 // takenBack reports whether some of the events are earlier than they first were, as after a fast clock's shift.
 func takenBack(c *event.Columns) bool {
 	for _, e := range c.All() {

@@ -79,15 +79,20 @@ func New(opt Options, h history.View, s *stamp.Clocks) List {
 }
 
 // noteOwn takes events that this journal has saved.
-func (s *List) noteOwn(c *event.Columns, from running.Source) {
+func (s *List) noteOwn(c *event.Columns, from running.Source, flags wal.Flags) {
+	if flags&wal.FlagEarlierBoot != 0 {
+		from.Until = event.MaxTime
+	}
 	if from.Spell != event.Unset && from.Until != event.MaxTime { // the spell is of the boot that saved them
 		from.Boot = s.clocks.Named(from.Spell).Offset.At(0)
 	}
 	s.LastEvent = max(s.LastEvent, s.Note(c, from))
 }
 
-// NoteSynced takes the events of a record that has been synced, and the name of the record's clock.
-func (s *List) NoteSynced(c *event.Columns, name event.Time) { s.noteOwn(c, s.Source(name)) }
+// NoteSynced takes the events of a record that has been synced, the name of the record's clock, and its flags.
+func (s *List) NoteSynced(c *event.Columns, name event.Time, flags wal.Flags) {
+	s.noteOwn(c, s.Source(name), flags)
+}
 
 // EndCommit follows the last NoteSynced of a commit.
 func (s *List) EndCommit() {
@@ -317,7 +322,7 @@ func (s *List) replay(after, through place, carried event.Seq, in stamp.BootSpan
 		if !r.Blind() && r.SavedAt <= from.Until { // the clock had stepped back, and the record of that is lost
 			from.Until = r.SavedAt - 1
 		}
-		s.noteOwn(c, from)
+		s.noteOwn(c, from, r.Flags)
 		return nil
 	})
 }

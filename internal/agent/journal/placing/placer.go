@@ -8,8 +8,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // Placer gives each new event its final time.
@@ -61,6 +63,7 @@ type placement struct {
 	Dating stamp.Dating
 	// Record has the clock and the reading that the event's record must name. It is zero if the append's own will do.
 	Record moment
+	Flags  wal.Flags // that the record must have
 	// Amended says that the event may have another time than Clocks.Place alone gives it.
 	Amended bool
 	// DownUnchecked says that any Down of the event is by a clock whose error is not known. No shift corrects a Down.
@@ -86,6 +89,9 @@ func (pl *Placer) Place(given, placed *event.Event, seq event.Seq, least event.T
 	from := a.Source
 	if result.Record.Spell != event.Unset {
 		from = pl.list.Source(result.Record.Spell)
+	}
+	if at := retime.Billed(placed); given.Type.IsLifecycle() && result.Dating.Uptime != nil && at > from.Until && pl.list.NamesEarlierBoot(given, at) {
+		result.Flags, from.Until = wal.FlagEarlierBoot, event.MaxTime
 	}
 	result.Record = pl.dateStop(given, placed, &result, a, from)
 	result.Record = pl.markUndated(given, a, result.Record, from)

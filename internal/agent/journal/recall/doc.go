@@ -7,7 +7,7 @@
 //
 // # Invariants
 //
-//  1. A journal ships nothing after a welcome until the Reading for that welcome is Done.
+//  1. A journal ships no event after a welcome until the Reading for that welcome is Done. One that has none may send bounds.
 //  2. A repeat that would change a bill is never sent. If nothing can show whether an event has landed, the cell comes to owe it.
 //  3. The file recalled is written only after the ids that it covers are durable. Losing it costs only another reading.
 package recall

@@ -167,6 +167,16 @@ func (r *recalled) save(files disk.FS, dir string) {
 	_ = disk.Replace(files, filepath.Join(dir, FileName), frames.Encode(r))
 }
 
+// NoteBilledGone records that the cell lacks events which another journal of the host had billed in the windows before a time.
+func (rc *Recaller) NoteBilledGone(before event.Time) {
+	if before <= rc.recalled.BilledGoneUntil {
+		return
+	}
+	if rc.recalled.BilledGoneUntil = before; rc.Journal.Failed() == nil { // see noteRecalled
+		rc.recalled.save(rc.FS, rc.Dir)
+	}
+}
+
 // NoteLostIDs implements retryid.Source.
 func (rc *Recaller) NoteLostIDs(after, through place) {
 	r := &rc.recalled

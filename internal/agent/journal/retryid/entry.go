@@ -72,16 +72,17 @@ const AskedByTracker Asked = movedBit - 1
 
 // Reading returns what release 0.5.0 added to the time of a meter to tell it from equal ones, or zero.
 func (a Asked) Reading(t event.Time) uint16 {
-	if !a.isTime() {
+	if !a.IsTime() {
 		return 0
 	}
 	return uint16((a + askedPrime - AskedFor(t)) % askedPrime)
 }
 
-func (a Asked) isTime() bool { return a != 0 && a != AskedByTracker }
+// IsTime reports whether a stands for a time, and so has any reading.
+func (a Asked) IsTime() bool { return a != 0 && a != AskedByTracker }
 
 // Contradicts reports whether two tries both gave a time, and not the same one.
-func (a Asked) Contradicts(b Asked) bool { return a.isTime() && b.isTime() && a != b }
+func (a Asked) Contradicts(b Asked) bool { return a.IsTime() && b.IsTime() && a != b }
 
 const movedBit = 1 << 15
 

@@ -23,6 +23,8 @@ type Foreign struct {
 	OtherFound event.Time `json:"other_found,omitzero"`
 	// GoneUntil is the latest time of any such event that had left the log while this journal had unsent events, or Unset.
 	GoneUntil event.Time `json:"gone_until,omitzero"`
+	// BilledGoneUntil is the end of the windows in which such events were billed that a recovered cell lacks for good, or Unset.
+	BilledGoneUntil event.Time `json:"billed_gone_until,omitzero"`
 }
 
 // foreignClock is a wall clock that another journal of the host has found wrong.

@@ -180,6 +180,18 @@ func (s *Clocks) mayBillTwice(e *event.Event) bool {
 	return retime.Billed(e) <= s.foreign.GoneUntil && slices.ContainsFunc(e.Values, trackerid.IsMeter)
 }
 
+// MayRepeatBilled reports whether an event of a record may be a retry of a billed one whose id a recovery has lost.
+func (s *Clocks) MayRepeatBilled(o wal.Origin) bool {
+	until := s.foreign.BilledGoneUntil
+	return until != event.Unset && o.Flags&wal.FlagIDs != 0 && o.SavedAt <= until.Add(s.maxLate)
+}
+
+// hidesFirstTry reports whether such an event is billed at a time that need not be its first try's. With the same time,
+// it would be moved out of a closed window, and the biller would list it for that.
+func hidesFirstTry(e *event.Event, o wal.Origin) bool {
+	return (e.ID != "" || o.LocalIDs()) && (o.Dating() != wal.FlagOwnTimes || retime.Billed(e) != e.FirstTime())
+}
+
 // MayBeOfImage reports whether a record was saved after a reboot, and before the journal found that another had run in its place.
 // The machine may then have gone down later than the record's events say.
 func (s *Clocks) MayBeOfImage(o wal.Origin) bool {
@@ -202,6 +214,7 @@ func (s *Clocks) MarkUnjudged(stored []byte, runs []UnjudgedRun) ([]byte, error)
 			run := &runs[0]
 			e.Guessed = run.Unshifted || run.Suspect && s.isUnsure(s.bareTimeOf(e, run.Origin)) ||
 				run.Paused || s.MayRepeatGone(run.Origin) && s.mayBillTwice(e) ||
+				s.MayRepeatBilled(run.Origin) && hidesFirstTry(e, run.Origin) ||
 				e.Down != event.Unset && e.Down < s.foreign.OtherFound && s.MayBeOfImage(run.Origin)
 		}
 		moves = e.AppendMove(moves, i)

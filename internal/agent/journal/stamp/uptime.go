@@ -81,6 +81,11 @@ func (ws walls) at(read event.Uptime, shown event.Time) *wall {
 	return seen
 }
 
+// Saw reports whether the journal has been open in a kernel's boot.
+func (ws walls) Saw(bootID string) bool {
+	return ws.at(event.Uptime{BootID: bootID}, event.Unset) != nil
+}
+
 // UptimeOf returns the reading that came with an event's own time, or the zero value. A reading from the future counts as none.
 func (s *Clocks) UptimeOf(e *event.Event, at *Reading) event.Uptime {
 	if e.Hints == nil || e.Time == event.Unset || e.Hold != "" {

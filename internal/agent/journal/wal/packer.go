@@ -23,7 +23,7 @@ func (d directory) NewPacker(epoch event.Epoch, start Position) *Packer {
 // ids and landed events for longer, never shorter.
 func (p *Packer) note(o Origin) {
 	const ofAnyEvent = FlagPromptTimes | FlagRemoteTimes
-	flags := o.Flags&(FlagLocalIDs|flagWasNamed) | (o.Flags|p.origin.Flags)&ofAnyEvent | o.Dating() | p.origin.Dating()
+	flags := o.Flags&(FlagLocalIDs|flagWasNamed|FlagEarlierBoot) | (o.Flags|p.origin.Flags)&ofAnyEvent | o.Dating() | p.origin.Dating()
 	p.origin = Origin{SavedAt: max(p.origin.SavedAt, o.SavedAt), BlindFrom: o.BlindFrom, Run: o.Run, Flags: flags}
 }
 

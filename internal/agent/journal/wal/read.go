@@ -24,6 +24,8 @@ const (
 type Batch struct {
 	End   Position
 	Block []byte
+	// Merged has the events in place of Block, if they come from several records. The caller releases it.
+	Merged *Buffer
 }
 
 // Note is told of the events, from first to last, that each record gives to a batch. c holds those events, with their
@@ -57,7 +59,6 @@ func (l *Log) Read(seq, through event.Seq, note Note) (Batch, error) {
 		return b, err
 	}
 	w := GetBuffer()
-	defer w.Release()
 	err = l.blocks(s, records[:n], &w.data, func(r *Record, body []byte) (bool, error) {
 		if err := decode(r, body, 0, &w.Decoded); err != nil {
 			return false, err
@@ -83,9 +84,10 @@ func (l *Log) Read(seq, through event.Seq, note Note) (Batch, error) {
 		return end.Seq < through, nil
 	})
 	if w.Len() == 0 {
+		w.Release()
 		return Batch{}, err
 	}
-	b.Block = block.Append(nil, &w.Columns)
+	b.Merged = w
 	return b, nil
 }
 

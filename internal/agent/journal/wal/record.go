@@ -47,6 +47,7 @@ const (
 	FlagPromptTimes                   // some event's time names no clock, and was near the reading of a wall clock that was not checked yet
 	FlagRemoteTimes                   // some event's time names no clock, and was far from the wall clock's reading
 	FlagOwnSavedAt                    // with FlagRemoteTimes: SavedAt is the journal's reading at an append, and not a caller's
+	FlagEarlierBoot                   // the events' uptimes name a boot before the one that saved them, and their times do not show that
 )
 
 // Origin is how a record's events came to be saved. The log stores it, and keeps it through every rewrite.
@@ -97,7 +98,7 @@ func (o Origin) Carried() Origin {
 
 // joins reports whether events of the two origins may share a record.
 func (o Origin) joins(other Origin) bool {
-	sameKind := (o.Flags^other.Flags)&(FlagLocalIDs|FlagRemoteTimes|FlagOwnSavedAt) == 0
+	sameKind := (o.Flags^other.Flags)&(FlagLocalIDs|FlagRemoteTimes|FlagOwnSavedAt|FlagEarlierBoot) == 0
 	return sameKind && o.BlindFrom == other.BlindFrom && o.Run == other.Run && o.Named() == other.Named()
 }
 

@@ -2,52 +2,66 @@ package billtext
 
 import (
 	"errors"
-	"math/big"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
-	"github.com/larchpoint/plimsoll/internal/format/exactjson"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 )
 
-// Piece is a row of line_pieces or a page of lines, whose lines have been told apart.
+// Piece is a row of line_pieces or a page of lines, whose tenants have been told apart.
 type Piece struct {
-	page        *Page // or else it has words
-	words       []string
-	byTenant    map[string][]string // the text of each line, by the name as it is stored
-	IsWholePart bool                // whether one row fills it
+	page           *Page // nil for JSON
+	words          []string
+	between        string   // two lines
+	tenants, texts []string // the text of each one's lines
+	IsWholePart    bool     // whether one row fills it
 }
 
 var errMalformedLine = errors.New("a stored line of a bill is malformed")
 
 // ParsePiece cuts the lines apart at their brackets. That is safe, since a line holds only numbers.
 // With no words, the lines are a page.
-func ParsePiece(words, lines []byte) (*Piece, error) {
+func ParsePiece(words, lines []byte) (p *Piece, err error) {
 	if words == nil {
-		page, err := ParsePage(lines)
-		if err != nil {
-			return nil, err
+		p, err = parsePackedPiece(lines)
+	} else {
+		p, err = parseJSONPiece(string(words), strings.TrimSpace(string(lines)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.IsWholePart = len(p.texts) == 1 && strings.Count(p.texts[0], p.between) == linesPerPiece-1
+	return p, nil
+}
+
+func parsePackedPiece(data []byte) (*Piece, error) {
+	page := new(Page)
+	if err := page.parsePacked(data); err != nil {
+		return nil, err
+	}
+	return &Piece{page: page, words: page.dimensions, between: betweenRecords, tenants: page.Tenants, texts: page.records}, nil
+}
+
+func parseJSONPiece(words, text string) (*Piece, error) {
+	list, rest, ok := cutList(nil, words)
+	p, parser := &Piece{words: list, between: "],["}, LineParser{words: list}
+	parser.check(ok && rest == "")
+	text = parser.inside(text, "[[", "]]")
+	first, end, last := 0, 0, "" // a tenant's lines are together, from first to end
+	for line := range strings.SplitSeq(text, p.between) {
+		index, _, _ := strings.Cut(line, ",")
+		if index != last || len(p.texts) == 0 {
+			first, last = end, index
+			p.tenants, p.texts = append(p.tenants, Unescape(parser.word(index))), append(p.texts, "")
 		}
-		return page.piece(), nil
+		end += len(line) + len(p.between)
+		p.texts[len(p.texts)-1] = text[first : end-len(p.between)]
 	}
-	p := &Piece{byTenant: map[string][]string{}}
-	if err := json.Unmarshal(words, &p.words); err != nil {
-		return nil, errors.Join(errMalformedLine, err)
-	}
-	parser, count := LineParser{words: p.words}, 0
-	for line := range strings.SplitSeq(parser.inside(strings.TrimSpace(string(lines)), "[[", "]]"), "],[") {
-		first, _, _ := strings.Cut(line, ",")
-		tenant := parser.word(first)
-		p.byTenant[tenant] = append(p.byTenant[tenant], line)
-		count++
-	}
-	p.IsWholePart = count == linesPerPiece && len(p.byTenant) == 1
 	return p, parser.err
 }
 
@@ -58,30 +72,69 @@ func (p *Piece) LinesOf(tenant string) ([]billing.RowLine, error) {
 
 // LineParser decodes lines. Lines with equal dimensions share one map. After an error it goes on with made-up values.
 type LineParser struct {
-	words []string // of the present piece
-	// These have what has been decoded already, by its word.
-	knownDimensions map[string]map[string]string
-	knownNames      map[string]string
-	sizes, meters   []lines.Named // scratch space
-	err             error
+	piece *Piece // the present one
+	words []string
+	next  int // the tenant that is likely to be asked for
+	// These have what has been decoded already: by its word, and by its index among the present words.
+	known   map[string]*meaning
+	byIndex []*meaning
+
+	decoded    lines.Line
+	dimensions map[string]string // of that line
+	err        error
 }
 
-// LinesOf decodes the lines that a tenant has in a piece.
-func (p *LineParser) LinesOf(from *Piece, tenant string) (lines []billing.RowLine, err error) {
-	if p.knownNames == nil {
-		p.knownDimensions, p.knownNames = map[string]map[string]string{}, map[string]string{}
+// meaning is what a word stands for. It is a name if it is in quotes, and otherwise a set of dimensions.
+type meaning struct {
+	name       string
+	dimensions sets.Dimensions
+	byName     map[string]string
+}
+
+// jsonUnescaper undoes jsonEscaper.
+var jsonUnescaper = strings.NewReplacer(`\\\\`, `\\`, `\\0`, `\u0000`)
+
+// Each visits the lines that a tenant has in a piece, and counts them. A line is valid only during its visit.
+func (p *LineParser) Each(from *Piece, tenant string, visit func(*lines.Line)) (count int, err error) {
+	if p.piece != from {
+		p.piece, p.words, p.next = from, from.words, 0
+		p.byIndex = slices.Grow(p.byIndex[:0], len(p.words))[:len(p.words)]
+		clear(p.byIndex)
 	}
-	p.words = from.words
-	texts := from.byTenant[Escape(tenant)]
-	lines = slices.Grow(lines, len(texts))
-	for _, text := range texts {
-		if from.page != nil {
-			lines = append(lines, p.packedLine(from.page, text))
-		} else {
-			lines = append(lines, p.line(text))
+	at := p.next
+	if at >= len(from.tenants) || from.tenants[at] != tenant {
+		if at = slices.Index(from.tenants, tenant); at < 0 {
+			return 0, p.err
 		}
 	}
-	return lines, p.err
+	p.next = at + 1
+	for text := range strings.SplitSeq(from.texts[at], from.between) {
+		var index int
+		if from.page != nil {
+			index = p.packedLine(from.page, text)
+		} else {
+			index = p.line(text)
+		}
+		word := p.meaningAt(index)
+		if p.err != nil {
+			break
+		}
+		p.decoded.Dimensions, p.dimensions = word.dimensions, word.byName
+		visit(&p.decoded)
+		count++
+	}
+	return count, p.err
+}
+
+// LinesOf returns the lines that a tenant has in a piece.
+func (p *LineParser) LinesOf(from *Piece, tenant string) (all []billing.RowLine, err error) {
+	_, err = p.Each(from, tenant, func(l *lines.Line) {
+		all = append(all, billing.RowLine{
+			Dimensions: p.dimensions, RunningUS: l.Time[0].Big(), VCPUMilliUS: l.Time[1].Big(), MemoryMiBUS: l.Time[2].Big(),
+			SizesUS: billing.ByName(l.Sizes), Values: billing.ByName(l.Meters),
+		})
+	})
+	return all, err
 }
 
 func (p *LineParser) check(ok bool) bool {
@@ -99,98 +152,82 @@ func (p *LineParser) inside(text, opening, closing string) string {
 	return text
 }
 
-// Line takes six numbers and two objects, with commas between them.
-func (p *LineParser) line(text string) (l billing.RowLine) {
+// line takes six numbers and two objects, with commas between them. It returns the index of the dimensions.
+func (p *LineParser) line(text string) (dimensions int) {
 	var numbers [6]string
 	for i := range numbers {
 		numbers[i], text, _ = strings.Cut(text, ",")
 	}
 	sizes, meters, both := strings.Cut(p.inside(text, "{", "}"), "},{")
-	factor, err := strconv.ParseUint(numbers[2], 10, 63)
-	p.check(both && err == nil)
-	l.Dimensions = p.dimensions(p.word(numbers[1]))
-	l.RunningUS = p.amount(numbers[3], factor)
-	l.VCPUMilliUS = p.amount(numbers[4], factor)
-	l.MemoryMiBUS = p.amount(numbers[5], factor)
-	l.SizesUS = p.named(sizes, factor)
-	l.Values = p.named(meters, 1)
-	return l
+	factor, err := strconv.ParseInt(numbers[2], 10, 64)
+	p.check(both && err == nil && factor >= 0)
+	l := &p.decoded
+	for i := range l.Time {
+		l.Time[i] = p.amount(numbers[3+i], factor)
+	}
+	l.Sizes, l.Meters = p.named(l.Sizes[:0], sizes, factor), p.named(l.Meters[:0], meters, 1)
+	return p.index(numbers[1])
+}
+
+// index returns -1 for a text that is the index of no word.
+func (p *LineParser) index(text string) int {
+	at, err := strconv.Atoi(text)
+	if !p.check(err == nil && 0 <= at && at < len(p.words)) {
+		return -1
+	}
+	return at
 }
 
 func (p *LineParser) word(index string) string {
-	at, err := strconv.Atoi(index)
-	if !p.check(err == nil && 0 <= at && at < len(p.words)) {
-		return ""
+	if at := p.index(index); at >= 0 {
+		return p.words[at]
 	}
-	return p.words[at]
+	return ""
 }
 
-func (p *LineParser) dimensions(word string) map[string]string {
-	dimensions, known := p.knownDimensions[word]
-	if known || word == "{}" {
-		return dimensions
+func (p *LineParser) meaningAt(index int) *meaning {
+	const mostKnown = 1 << 16
+	if p.err != nil {
+		return new(meaning)
 	}
-	var stored map[string]string
-	p.check(json.Unmarshal([]byte(word), &stored) == nil)
-	dimensions = stored
-	if strings.Contains(word, `\\`) {
-		dimensions = map[string]string{}
-		for name, value := range stored {
-			dimensions[unescaper.Replace(name)] = unescaper.Replace(value)
+	if p.byIndex[index] == nil {
+		if p.known == nil || len(p.known) > mostKnown {
+			p.known = map[string]*meaning{}
 		}
+		word := p.words[index]
+		if p.known[word] == nil {
+			word = strings.Clone(word)
+			p.known[word] = p.decodeWord(word)
+		}
+		p.byIndex[index] = p.known[word]
 	}
-	p.knownDimensions[word] = dimensions
-	return dimensions
+	return p.byIndex[index]
 }
 
-func (p *LineParser) amount(text string, factor uint64) *big.Int {
-	n := exactjson.ParseSum(strings.Trim(text, `"`))
-	if !p.check(n != nil) {
-		return new(big.Int)
+func (p *LineParser) decodeWord(word string) *meaning {
+	var m meaning
+	if name, _, quoted := cutString(word); quoted {
+		m.name = Unescape(name)
+	} else if word != "{}" {
+		m.dimensions = sets.Dimensions(jsonUnescaper.Replace(word))
+		p.check(json.Unmarshal([]byte(m.dimensions), &m.byName) == nil)
 	}
-	if overflow, product := bits.Mul64(n.Uint64(), factor); n.IsUint64() && overflow == 0 {
-		return n.SetUint64(product) // which, unlike Mul, allocates nothing
-	}
-	return n.Mul(n, new(big.Int).SetUint64(factor))
+	return &m
 }
 
-// named takes the members of an object, without its braces.
-func (p *LineParser) named(members string, factor uint64) map[string]*big.Int {
-	if members == "" {
-		return nil
-	}
-	amounts := map[string]*big.Int{}
-	for member := range strings.SplitSeq(members, ",") {
+func (p *LineParser) amount(text string, factor int64) billing.Sum {
+	sum, ok := parseSum(text, factor)
+	p.check(ok)
+	return sum
+}
+
+// named appends the members of an object, which comes without its braces.
+func (p *LineParser) named(amounts []lines.Named, members string, factor int64) []lines.Named {
+	for members != "" {
+		var member string
+		member, members, _ = strings.Cut(members, ",")
 		index, amount, _ := strings.Cut(member, ":")
-		amounts[p.name(p.word(p.inside(index, `"`, `"`)))] = p.amount(amount, factor)
+		amounts = append(amounts, lines.Named{Name: p.meaningAt(p.index(p.inside(index, `"`, `"`))).name, Sum: p.amount(amount, factor)})
 	}
 	return amounts
-}
-
-func (p *LineParser) name(word string) string {
-	name, known := p.knownNames[word]
-	if !known {
-		stored, err := jsontext.AppendUnquote(nil, word)
-		p.check(err == nil)
-		name = unescaper.Replace(string(stored))
-		p.knownNames[word] = name
-	}
-	return name
-}
-
-// parseDraftLines decodes what AppendDraftLines wrote.
-func parseDraftLines(pieces, tenant string) (all []billing.RowLine, err error) {
-	for text := range strings.Lines(pieces) {
-		words, lines, _ := strings.Cut(text, "\t")
-		p, err := ParsePiece([]byte(words), []byte(lines))
-		if err != nil {
-			return nil, err
-		}
-		part, err := p.LinesOf(tenant)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, part...)
-	}
-	return all, nil
 }

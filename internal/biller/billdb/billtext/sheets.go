@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
@@ -105,60 +105,113 @@ func appendQuoted[T string | []byte](dst []byte, text T) []byte {
 	return dst
 }
 
-// ParseSheet returns a sheet's lines.
-func ParseSheet(text []byte) (lines []Line, err error) {
-	if err := json.Unmarshal(text, &lines); err != nil {
-		return nil, err
+// parseSheet tells the lines of a JSON sheet apart.
+func (p *Page) parseSheet(text string) error {
+	text, ok := strings.CutPrefix(text, "[")
+	for ok && text != "]" {
+		first := len(p.fields)
+		if p.fields, text, ok = cutList(p.fields, text); ok && len(p.fields)-first >= sizesField {
+			p.Tenants, p.lines = append(p.Tenants, Unescape(p.fields[first])), append(p.lines, p.fields[first:])
+			text = strings.TrimPrefix(text, ",")
+		} else {
+			ok = false
+		}
 	}
-	if slices.ContainsFunc(lines, func(l Line) bool { return len(l) < sizesField }) {
-		return nil, errors.New("a stored row of a bill lacks fields")
-	}
-	return lines, nil
-}
-
-// Parse fills in all of a row but its window and commit. Format 2 did not escape the names of meters.
-func (l Line) Parse(r *billing.Row, released bool) (err error) {
-	r.Tenant = Unescape(l[0])
-	r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS = exactjson.ParseSum(l[2]), exactjson.ParseSum(l[3]), exactjson.ParseSum(l[4])
-	r.Events, err = strconv.ParseUint(l[1], 10, 64)
-	if err == nil {
-		r.Values, err = parseSums(l[5], !released)
-	}
-	if err == nil && len(l) > sizesField {
-		r.SizesUS, err = parseSums(l[sizesField], true)
-	}
-	if err == nil && len(l) > piecesField {
-		err = l.parseLines(r)
-	}
-	if err != nil || r.RunningUS == nil || r.VCPUMilliUS == nil || r.MemoryMiBUS == nil {
-		return errors.Join(fmt.Errorf("the bill of tenant %q for window %v is malformed", r.Tenant, r.Start), err)
+	if !ok {
+		return errors.New("a stored sheet of a bill is malformed, or a row of it lacks fields")
 	}
 	return nil
 }
 
-// parseLines gives a closed row the place of its lines, and a provisional row the lines themselves.
-func (l Line) parseLines(r *billing.Row) (err error) {
-	if r.Commit == 0 && l[piecesField] != "" {
-		r.Lines, err = parseDraftLines(l[piecesField], r.Tenant)
-		return err
+// row is Page.Row. A draft's row has no first piece.
+func (l Line) row(row *billing.Line) (stored billing.StoredLines, err error) {
+	ok := true
+	sum := func(text string) billing.Sum {
+		sum, valid := parseSum(text, 1)
+		ok = ok && valid
+		return sum
 	}
-	r.Stored.Count, err = strconv.Atoi(l[countField])
-	if err == nil && r.Commit != 0 {
-		r.Stored.FirstPiece, err = strconv.Atoi(l[piecesField])
+	row.Events = sum(l[1])[0]
+	row.Running, row.Sized[rules.VCPU], row.Sized[rules.Memory] = sum(l[2]), sum(l[3]), sum(l[4])
+	row.Sizes, row.Meters = row.Sizes[:0], parseSums(row.Meters[:0], l[5], &ok)
+	if len(l) > sizesField {
+		row.Sizes = parseSums(row.Sizes, l[sizesField], &ok)
 	}
-	return err
+	if len(l) > piecesField {
+		stored.Count = int(sum(l[countField])[0])
+		if l[piecesField] != "" && !l.hasDraftLines() {
+			stored.FirstPiece = int(sum(l[piecesField])[0])
+		}
+	}
+	if !ok || stored.Count < 0 || stored.FirstPiece < 0 {
+		return stored, fmt.Errorf("a stored row of tenant %q is malformed", row.Tenant)
+	}
+	return stored, nil
 }
 
-// parseSums returns nil for an empty object.
-func parseSums(text string, escaped bool) (sums map[string]*big.Int, err error) {
-	if text == "{}" {
+func (l Line) hasDraftLines() bool {
+	return len(l) > piecesField && strings.HasPrefix(l[piecesField], "[")
+}
+
+// DraftLines decodes what AppendDraftLines wrote for the row, if anything.
+func (l Line) DraftLines() (all []billing.RowLine, err error) {
+	if !l.hasDraftLines() {
 		return nil, nil
 	}
-	err = json.Unmarshal([]byte(text), (*exactjson.Sums)(&sums))
-	if escaped && strings.Contains(text, `\\`) {
-		sums = Rename(sums, Unescape)
+	for text := range strings.Lines(l[piecesField]) {
+		words, lines, _ := strings.Cut(text, "\t")
+		p, err := ParsePiece([]byte(words), []byte(lines))
+		if err != nil {
+			return nil, err
+		}
+		part, err := p.LinesOf(Unescape(l[0]))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, part...)
 	}
-	return sums, err
+	return all, nil
+}
+
+// parseSum reads a decimal number, which may be in quotes, and multiplies it by a factor.
+func parseSum(text string, factor int64) (sum billing.Sum, ok bool) {
+	var n int64
+	ok = text != "" && len(text) <= alwaysFits
+	for i := 0; ok && i < len(text); i++ {
+		digit := text[i] - '0'
+		n, ok = 10*n+int64(digit), digit <= 9
+	}
+	if ok {
+		sum.AddProduct(n, factor)
+		return sum, true
+	}
+	large := exactjson.ParseSum(strings.Trim(text, `"`))
+	if large == nil {
+		return sum, false
+	}
+	return wide.Of(large.Mul(large, big.NewInt(factor))), true
+}
+
+// parseSums appends the members of what appendSums wrote. If that is malformed, it clears ok.
+func parseSums(sums []billing.Meter, text string, ok *bool) []billing.Meter {
+	if text == "{}" {
+		return sums
+	}
+	for before := byte('{'); text != "}"; before = ',' {
+		if text == "" || text[0] != before {
+			*ok = false
+			break
+		}
+		name, rest, quoted := cutString(text[1:])
+		end := strings.IndexAny(rest, ",}")
+		if !quoted || end < 0 || rest[0] != ':' {
+			*ok = false
+			break
+		}
+		sum, valid := parseSum(rest[1:end], 1)
+		sums, text, *ok = append(sums, billing.Meter{Name: Unescape(name), Sum: sum}), rest[end:], *ok && valid
+	}
+	return sums
 }
 
 // Rename returns a map with each name changed by a function, such as Unescape.

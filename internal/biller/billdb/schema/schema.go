@@ -103,21 +103,21 @@ func Since5() string { return partLossesTable + "; " + droppedLeasesIndex + "; "
 
 // Since6 is what format 7 adds and changes.
 func (d *Dialect) Since6() string {
-	both := d.Expand(tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
-		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
+	both := d.Expand(subtotalsTable + "; " + amendmentsTable + "; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
+		"; INSERT INTO row_counts (name) VALUES ('amendments'), ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
 	if !d.hasPages {
 		return both
 	}
-	return both + "; " + pagesTable + ";" + d.pagedViews()
+	return both + "; " + pagesTable + ";" + passingTable() + d.pagedViews()
 }
 
 // ShareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.
-// Otherwise `bills` and `deliver` would stop at an upgrade, if they have a role of their own.
+// Otherwise `bills`, `deliver` and pg_dump would stop at an upgrade, if they have a role of their own. Only pg_dump needs the partitions.
 const ShareNewTables = `DO $$ DECLARE statement text; BEGIN FOR statement IN
 	SELECT format('GRANT SELECT ON %s TO %s', made.oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
 	FROM pg_class AS made, pg_class AS windows, aclexplode(windows.relacl)
 	WHERE windows.oid = to_regclass('windows') AND privilege_type = 'SELECT' AND made.relnamespace = windows.relnamespace
-		AND made.relkind IN ('r', 'v') AND made.oid <> ALL (current_setting('plimsoll.old_tables')::oid[])
+		AND made.relkind IN ('r', 'p', 'v') AND made.oid <> ALL (current_setting('plimsoll.old_tables')::oid[])
 	LOOP EXECUTE statement; END LOOP; END $$`
 
 // NoteOldTables comes before the upgrade, for ShareNewTables.

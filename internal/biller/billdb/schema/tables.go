@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -133,6 +134,11 @@ func rowCountsTable() string {
 
 // Format 7.
 
+// amendmentsTable has each bills.Amendment as JSON. Its commit_number is above those of all earlier commits, and not above that of its own.
+const amendmentsTable = `CREATE TABLE amendments (
+	id TEXT PRIMARY KEY, due BIGINT NOT NULL, tenant TEXT NOT NULL, content TEXT NOT NULL, commit_number BIGINT NOT NULL);
+CREATE INDEX amendments_by_due ON amendments (due)`
+
 // tailsTable has what a biller had read of a silent cell beyond its checkpoint, in the pages of a transcript, each with a CRC-32C.
 // The other columns are the same for all pages of a cell: the life and index up to which it was read, and its latest time.
 const tailsTable = `CREATE TABLE tails (
@@ -152,7 +158,7 @@ const cutoffColumns = `; ALTER TABLE windows ADD complete_through BIGINT NOT NUL
 	ALTER TABLE windows ADD passed TEXT NOT NULL DEFAULT '[]'; ALTER TABLE windows ADD late TEXT NOT NULL DEFAULT ''`
 
 const streamsTable = `CREATE TABLE page_streams (stream INTEGER PRIMARY KEY, writer TEXT NOT NULL DEFAULT '', sent BIGINT NOT NULL DEFAULT 0,
-	progress TEXT NOT NULL DEFAULT 'null');
+	passing BIGINT NOT NULL DEFAULT 0, progress TEXT NOT NULL DEFAULT 'null');
 INSERT INTO page_streams (stream) VALUES (0), (1), (2), (3), (4), (5), (6), (7); INSERT INTO row_counts VALUES ('page_streams', 8)`
 
 // pagesTable is only in PostgreSQL. See PagedSheet for its column sheet.
@@ -161,3 +167,23 @@ const pagesTable = `CREATE TABLE bill_pages (
 	PRIMARY KEY (window_start, batch, sheet, page));
 ALTER TABLE bill_pages ALTER data SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160);
 INSERT INTO row_counts (name) VALUES ('bill_pages')`
+
+// Bins is how many partitions table passing_pages has.
+const Bins = 16
+
+// Bin returns the name of one.
+func Bin(number int) string { return fmt.Sprint("passing_pages_", number) }
+
+// passingTable is only in PostgreSQL. A bin is emptied whole, so a vacuum would only read and write it for nothing.
+func passingTable() string {
+	tables := `CREATE TABLE passing_pages (bin BIGINT NOT NULL, file BIGINT NOT NULL, last BIGINT NOT NULL, data BYTEA NOT NULL,
+		PRIMARY KEY (file, last, bin)) PARTITION BY LIST (bin); ALTER TABLE passing_pages ALTER data SET STORAGE EXTERNAL;`
+	for bin := range Bins {
+		tables += fmt.Sprintf("CREATE TABLE %s PARTITION OF passing_pages FOR VALUES IN (%d) WITH (autovacuum_enabled = off, toast.autovacuum_enabled = off);", Bin(bin), bin)
+	}
+	return tables
+}
+
+// subtotalsTable has sums.Totals in a Zstandard frame. No bill depends on it, so table row_counts leaves it out.
+const subtotalsTable = `CREATE TABLE subtotals (
+	day_start BIGINT NOT NULL, first_sheet INTEGER NOT NULL, closed_at BIGINT NOT NULL, data {bytes} NOT NULL, PRIMARY KEY (day_start, first_sheet))`

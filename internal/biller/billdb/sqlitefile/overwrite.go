@@ -120,6 +120,18 @@ func (f *File) CountCommit(ctx context.Context, tx *sql.Tx) error {
 	if !f.writing() {
 		return nil
 	}
+	return f.countCommit(ctx, tx)
+}
+
+// CommitAsGuest counts and commits a short transaction of a program that is not the biller, and so has not begun writing.
+func (f *File) CommitAsGuest(ctx context.Context, tx *sql.Tx) error {
+	if err := f.countCommit(ctx, tx); err != nil {
+		return err
+	}
+	return tx.Commit()
+}
+
+func (f *File) countCommit(ctx context.Context, tx *sql.Tx) error {
 	var count int64
 	if err := tx.QueryRowContext(ctx, "PRAGMA user_version").Scan(&count); err != nil {
 		return err

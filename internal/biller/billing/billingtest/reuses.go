@@ -22,6 +22,11 @@ func GenerateJourneys(seed uint64) History {
 	return generateNames(seed, 200*time.Second, (*History).journey)
 }
 
+// GenerateCollections is GenerateJourneys in which many lives end asleep, and are reaped by another host.
+func GenerateCollections(seed uint64) History {
+	return generateNames(seed, 400*time.Second, func(h *History, r *rand.Rand, name string) { h.travel(r, name, true) })
+}
+
 func generateNames(seed uint64, length time.Duration, add func(h *History, r *rand.Rand, name string)) History {
 	r := rand.New(rand.NewPCG(seed, 11))
 	h := History{Cells: 1 + r.IntN(3), Window: pick(r, 2*time.Second, 10*time.Second), End: Start.Add(length)}
@@ -82,7 +87,9 @@ func (h *History) reuse(r *rand.Rand, name string) {
 }
 
 // journey adds a name that has a tenant to itself.
-func (h *History) journey(r *rand.Rand, name string) {
+func (h *History) journey(r *rand.Rand, name string) { h.travel(r, name, false) }
+
+func (h *History) travel(r *rand.Rand, name string, collects bool) {
 	trouble, now := pick(r, 2, 8, 1000), Start
 	speak := h.speaker(r, name, name, trouble)
 	say := func(host int, kind event.Type) {
@@ -92,11 +99,17 @@ func (h *History) journey(r *rand.Rand, name string) {
 		}
 		speak(host, kind, now)
 	}
+	runner := func(host int) int { // each cell's last host mostly collects
+		if collects && host%3 == 2 && r.IntN(20) > 0 {
+			return host - 1
+		}
+		return host
+	}
 	for now < h.End {
-		host := r.IntN(len(h.Journals))
+		host := runner(r.IntN(len(h.Journals)))
 		say(host, event.Claim)
 		for range r.IntN(3) {
-			next := (host + 1 + r.IntN(len(h.Journals)-1)) % len(h.Journals)
+			next := runner((host + 1 + r.IntN(len(h.Journals)-1)) % len(h.Journals))
 			switch r.IntN(3) {
 			case 0:
 				say(host, event.Renew)
@@ -109,6 +122,12 @@ func (h *History) journey(r *rand.Rand, name string) {
 				say(host, event.Reap)
 			}
 			host = next
+		}
+		if collects && r.IntN(2) == 0 {
+			if r.IntN(4) > 0 {
+				say(host, event.Hibernate)
+			}
+			host = host/3*3 + pick(r, 2, 2, 2, r.IntN(3))
 		}
 		say(host, event.Reap)
 	}

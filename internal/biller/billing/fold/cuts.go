@@ -79,8 +79,8 @@ func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time, behind boo
 	case f.uncut >= longerFarFromTheEnd*enough && (ofWindow > lasted || behind) || f.lacksRoomToSeal(sandboxes):
 		return true
 	}
-	// A cut two thirds of the way to the end leaves each slice half as long to be billed in as it has lasted.
-	return lasted >= 2*ofWindow && !behind
+	// A cut three fifths of the way to the end lets each slice be billed before the next is sealed, on the cores that folding leaves.
+	return 2*lasted >= 3*ofWindow && !behind
 }
 
 // lacksRoomToSeal reports whether the latest grain's renewals would fill the memory once they are filed, and shorter slices would help.

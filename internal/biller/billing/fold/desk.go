@@ -17,10 +17,12 @@ type desk struct {
 	text   []byte      // the bodies that have outgrown their room
 }
 
-// keepText keeps some memory for the next batch's bodies, unless that is much. Nothing counts it.
+// mostKeptText is how much of a batch's scratch space is kept for the next batch. Nothing counts it.
+const mostKeptText = 2 << 20
+
+// keepText keeps some memory for the next batch's bodies.
 func (d *desk) keepText(text []byte) {
-	const most = 2 << 20
-	if d.text = text[:0]; cap(text) > most {
+	if d.text = text[:0]; cap(text) > mostKeptText {
 		d.text = nil
 	}
 }
@@ -31,10 +33,10 @@ func (w *folder) findTracks(p *producer) {
 	d.tracks, d.homes, w.tenants = slices.Grow(d.tracks[:0], len(gists)), d.homes[:0], w.tenants[:0]
 	d.index.Reset(len(gists))
 	for i := range gists {
-		p.index.Warm(uint32(gists[i].Name[0]))
+		p.index.Warm(gists[i].Name[0])
 	}
 	for i := range gists {
-		w.shapes[i].home = p.index.Guess(uint32(gists[i].Name[0]))
+		w.shapes[i].home = p.index.Guess(gists[i].Name[0])
 	}
 	for i := range w.shapes {
 		if home := w.shapes[i].home; home != 0 {
@@ -42,7 +44,7 @@ func (w *folder) findTracks(p *producer) {
 		}
 	}
 	for i := range gists {
-		shape, name := &w.shapes[i], printOf(&gists[i].Name)
+		shape, name := &w.shapes[i], fingerprint(gists[i].Name)
 		if shape.home != 0 && p.tracks[shape.home-1].print != name {
 			shape.home = p.index.Find(name.tag(), func(i int32) bool { return p.tracks[i].print == name }).Number
 		}

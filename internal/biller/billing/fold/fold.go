@@ -37,6 +37,15 @@ type Batch struct {
 	Delays  []Delay
 	// IDBytes is how many bytes at the end of Encoded are ids, which no bill needs. Fold sets it.
 	IDBytes int
+	// Abridged is set by Fold, as Folder.AbridgeFrom says. If Past is set, Fold reads the events from it instead, and Encoded only counts them.
+	Abridged []byte
+	Past     *Past
+}
+
+// Events returns how many the batch has, in whichever form.
+func (b *Batch) Events() int {
+	events, _ := b.size()
+	return events
 }
 
 // size returns how many events and shapes the batch has, or may have.
@@ -60,6 +69,9 @@ func (e *LateError) Error() string {
 // Folder holds the open slices. Its methods must not overlap with each other, though they may with
 // the Book's. After an error it can only be discarded.
 type Folder struct {
+	// AbridgeFrom has Fold abridge each producer's batches, once that has had an event from this time on.
+	AbridgeFrom event.Time
+
 	config       Config
 	from         event.Time // the Book was loaded with all before this
 	sealed       event.Time
@@ -103,7 +115,7 @@ type Config struct {
 
 // New returns a Folder that passes over the events before a time.
 func New(config Config, from event.Time) *Folder {
-	f := &Folder{config: config, from: from, sealed: from, producers: map[producerKey]*producer{}}
+	f := &Folder{AbridgeFrom: event.MaxTime + 1, config: config, from: from, sealed: from, producers: map[producerKey]*producer{}}
 	f.slicer = slicer{Grid: config.Grid, low: from, cuts: []event.Time{from}, owners: map[event.Time]event.Time{}}
 	f.queueEnd = new(Queue)
 	f.unbilled.Store(f.queueEnd)
@@ -129,6 +141,7 @@ type producer struct {
 	digest event.DigestKey
 	latest event.Time // the start of the last grain that it has had an event in
 
+	memo block.Memo
 	tracking
 	keptTracks, keptText int        // so much was left by the last weeding
 	grows                bool       // whether that dropped under a quarter as many tracks as had been added
@@ -136,6 +149,7 @@ type producer struct {
 	counted              int64      // of its bytes, among the workers'
 	oldest               event.Time // no step that has yet to be filed has an earlier slice
 
+	abridging
 	trail      *trail.Trail // nil until it is needed
 	disorderly bool         // whether one of its events has been placed before an earlier one of the same sandbox
 
@@ -167,6 +181,13 @@ type folder struct {
 	kinds   []uint32 // of the shapes' meters
 	amounts []meterSum
 	links   []trail.Event
+	first   event.Seq
+	changes []bool // by event: whether it is anything but a renew on the terms of its sandbox's event before
+
+	heads    []uint64 // of the abridged events
+	whole    []uint16 // the shapes of those that need one
+	abridged []byte
+	expander expander
 
 	text, record []byte
 	renewal      rules.Step // has only what a renewal's record does
@@ -210,7 +231,14 @@ func (f *Folder) producer(key producerKey) *producer {
 }
 
 // skim gives a batch to the skimmer, and returns its events without their shapes.
-func (w *folder) skim(batch *Batch) (*event.Columns, error) {
+func (w *folder) skim(p *producer, batch *Batch) (c *event.Columns, err error) {
+	if batch.Past != nil {
+		c, err := w.expander.expand(batch, w.config.Grid, w.from)
+		if err == nil {
+			w.skimmer.Take(c)
+		}
+		return c, err
+	}
 	if c := batch.Columns; c != nil {
 		warm.Slice(c.Shapes)
 		warm.Slice(c.SizePool)
@@ -222,7 +250,12 @@ func (w *folder) skim(batch *Batch) (*event.Columns, error) {
 		warm.Slice(c.Types)
 		return c, nil
 	}
-	c, err := w.skimmer.Skim(batch.Encoded.Block) // decoded only now, the events never leave this core's cache
+	// Decoded only now, the events never leave this core's cache.
+	if e := &batch.Encoded; e.Table != nil {
+		c, err = w.skimmer.SkimNumbered(e.Block, e.Table, &p.memo)
+	} else {
+		c, err = w.skimmer.Skim(e.Block)
+	}
 	if batch.IDBytes = w.skimmer.IDBytes; err == nil && c.Len() != batch.Encoded.Events {
 		err = fmt.Errorf("it has %d events, not %d", c.Len(), batch.Encoded.Events)
 	}
@@ -231,7 +264,7 @@ func (w *folder) skim(batch *Batch) (*event.Columns, error) {
 
 func (w *folder) fold(p *producer, batch *Batch) error {
 	const eventsPerStride = 3 // with more for each shape, strides repay the unpacking
-	c, err := w.skim(batch)
+	c, err := w.skim(p, batch)
 	if err != nil {
 		return fmt.Errorf("batch of %s at seq %d: %w", batch.Producer, batch.FirstSeq, err)
 	}
@@ -246,7 +279,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	w.level, w.inPlace = batch.Level, !w.config.AllContested && c.Len() < eventsPerStride*len(w.skimmer.Gists)
 	w.resolve(p, c, batch.Highest)
 	w.limitMeters()
-	w.kinds = w.kinds[:0]
+	w.kinds, w.first, w.changes = w.kinds[:0], batch.FirstSeq, append(w.changes[:0], make([]bool, c.Len())...)
 	began := p.latest
 	w.places = PlacesOf(c, w.places)
 	places, amounts, from := c.Times, c.Amounts, 0
@@ -266,13 +299,13 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		} else if grain >= w.from {
 			return &LateError{p.cell, p.Producer}
 		} else {
-			w.interrupt(p, c.Refs[from:to])
+			w.interrupt(p, c.Refs[from:to], w.changes[from:to])
 		}
 		amounts = w.sumMeters(d, p, c.Refs[from:to], c.Types[from:to], places[from:to], amounts)
 		moves = w.countGuessed(d, c, moves, to)
 		from = to
 	}
-	w.extendTrail(p, batch.FirstSeq, c, places)
+	w.remember(p, batch, c, places)
 	if began != event.Unset {
 		w.lived += float64(p.keptTracks) * p.latest.Sub(began).Seconds()
 	}

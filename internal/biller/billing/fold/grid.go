@@ -73,12 +73,27 @@ func (g *Grid) IsEve(t event.Time) bool {
 	return t == start && !g.NearsEnd(t) && g.NearsEnd(end)
 }
 
-// Eve returns the time at which IsEve holds in the window that has t, or the start of that window's last grain if there is none.
-func (g *Grid) Eve(t event.Time) event.Time {
+// A transcript can begin only where a leg does. Legs are counted back from a window's end. The last begins where IsEve holds,
+// or else with the last grain. So a window of under 100 s is one leg, and a longer one has legs of 25 s.
+
+// MostLegs is how many legs of a window its transcript may have.
+const MostLegs = 4
+
+func (g *Grid) legLength() event.Time {
 	const lastGrains = 3
-	left := g.grain
 	if len(g.tail) >= lastGrains {
-		left = g.tail[len(g.tail)-lastGrains]
+		return g.tail[len(g.tail)-lastGrains]
 	}
-	return g.windowOf(t) + g.Length - left
+	return g.grain
+}
+
+// LastLegs returns where so many legs begin that end the window which has t. That is not before the window does.
+func (g *Grid) LastLegs(t event.Time, legs int) event.Time {
+	return g.windowOf(t) + max(g.Length-event.Time(legs)*g.legLength(), 0)
+}
+
+// LegAt returns the leg that has t.
+func (g *Grid) LegAt(t event.Time) (start, end event.Time) {
+	later := int((g.windowOf(t) + g.Length - 1 - t) / g.legLength())
+	return g.LastLegs(t, later+1), g.LastLegs(t, later)
 }

@@ -8,10 +8,14 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
 )
 
 // Each producer is a lane: one worker folds all of its batches of a Fold, and shares nothing of it with another. A fleet
 // of 100,000 hosts has five events in a batch, so nothing here may cost much for each batch.
+
+// lightPerTask producers with few events are folded together, so that they wait for memory together.
+const lightPerTask = 16
 
 // enqueue gives each batch to its producer. It returns those producers, and about how many nanoseconds they will take.
 func (f *Folder) enqueue(batches []Batch) (producers []*producer, total int) {
@@ -51,7 +55,7 @@ func (f *Folder) enqueue(batches []Batch) (producers []*producer, total int) {
 
 // tasksOf gives each heavy producer a task, the heaviest first, and then groups the light ones. It reorders them.
 func tasksOf(producers []*producer) (tasks [][]*producer) {
-	const heavy, lightPerTask = 10_000, 16
+	const heavy = 10_000
 	count := 0
 	for i, p := range producers {
 		if p.weight >= heavy {
@@ -74,8 +78,14 @@ func (w *folder) foldQueues(producers []*producer) error {
 		warm.Slice(p.spans[max(len(p.spans)-1, 0):])
 		warm.Slice(p.open[:min(len(p.open), 1)])
 	}
-	for _, p := range producers {
+	var tables [lightPerTask]*generation.Table
+	for i, p := range producers {
 		warm.Start(p.queue[0].Encoded.Block)
+		tables[i] = p.queue[0].Encoded.Table
+	}
+	generation.WarmTables(tables[:len(producers)])
+	for _, p := range producers {
+		p.trail.Warm()
 	}
 	for _, p := range producers {
 		for _, batch := range p.queue {

@@ -38,6 +38,13 @@ func (t *meterTable) bytes() int {
 	return int(unsafe.Sizeof(meterSum{}))*len(t.sums) + len(t.tags) + bytesPerKind*len(t.kinds) + t.kindBytes + cap(t.encoded)
 }
 
+// emptied returns a new table with this one's slots, so that it need not grow again.
+func (t *meterTable) emptied() meterTable {
+	clear(t.sums)
+	clear(t.tags)
+	return meterTable{sums: t.sums, tags: t.tags}
+}
+
 // encodedBytes is about how much append gives.
 func (t *meterTable) encodedBytes() int { return t.sumBytes + len(t.encoded) }
 

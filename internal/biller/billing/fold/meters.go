@@ -151,12 +151,14 @@ func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, be
 // workers reads a segment's meters whole, so together those must fit in memory. It is called between batches.
 func (w *folder) limitMeters() {
 	const leastBytes, mostBytes = 1 << 10, 6 << 20 // a larger table joins few more meters, and leaves the cache
-	d, limit := w.last, w.config.Budget.MaxBytes/8/int64(len(w.workers))
-	if d == nil || int64(d.meters.bytes()+d.meters.encodedBytes()) <= min(max(limit, leastBytes), mostBytes) {
+	d, limit := w.last, min(max(w.config.Budget.MaxBytes/8/int64(len(w.workers)), leastBytes), mostBytes)
+	if d == nil || int64(d.meters.bytes()+d.meters.encodedBytes()) <= limit {
 		return
 	}
 	before := d.bytes()
 	d.segments = append(d.segments, newSegment(&draft{meters: d.meters}))
-	d.meters = meterTable{}
+	if d.meters = d.meters.emptied(); int64(d.meters.bytes()) > limit/4*3 { // it would be full again too soon
+		d.meters = meterTable{}
+	}
 	w.bytes += d.bytes() - before
 }

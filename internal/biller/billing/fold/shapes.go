@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -65,6 +66,18 @@ func (f *forms) trim() {
 	}
 }
 
+// warm fetches the forms that some shapes most likely have. The tracks that pass through the cache push them out.
+func (f *forms) warm(gists []block.Gist) {
+	for i := range gists {
+		f.index.Warm(uint32(gists[i].Form[0]))
+	}
+	for i := range gists {
+		if number := f.index.Guess(uint32(gists[i].Form[0])); number != 0 {
+			runtime.KeepAlive(f.all[number-1].level + int(f.all[number-1].until))
+		}
+	}
+}
+
 // formOf returns the place of a shape's form in w.forms.all.
 func (w *folder) formOf(shape int) int32 {
 	f, hash := &w.forms, &w.skimmer.Gists[shape].Form
@@ -85,6 +98,7 @@ func (w *folder) resolve(p *producer, c *event.Columns, highest event.Time) {
 	w.shapes = slices.Grow(w.shapes[:0], len(gists))[:len(gists)]
 	w.strides = slices.Grow(w.strides[:0], len(gists))[:len(gists)]
 	w.forms.trim()
+	w.forms.warm(gists)
 	var sizes [3]event.Value
 	tracked := event.Shape{Tracked: true}
 	for i := range gists {
@@ -111,6 +125,8 @@ func (w *folder) resolve(p *producer, c *event.Columns, highest event.Time) {
 // of other events get no number, so that they can leave memory with their slice.
 func (w *folder) resolveSets(c *event.Columns, highest event.Time) {
 	_, end := w.GrainAt(highest)
+	_, endOfLeg := w.config.LegAt(highest)
+	end = max(end, endOfLeg) // abridging compares the numbers of any two events in a leg
 	for i, ref := range c.Refs {
 		terms := &w.shapes[ref].terms
 		if terms.Given&rules.SetBits != 0 || c.Types[i] != event.Renew && !c.Types[i].IsTake() {

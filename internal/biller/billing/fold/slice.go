@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 )
 
 // slicer decides where slices begin. Near the watermark each grain is a slice, so that little is
@@ -166,6 +167,7 @@ func (w *folder) flush(p *producer, end event.Time) {
 	p.oldest = event.MaxTime
 	if w.silent(p, end) {
 		w.weed(p, func(*track) bool { return false })
+		p.memo = block.Memo{}
 	}
 	warm.Slice(p.text)
 	var t track

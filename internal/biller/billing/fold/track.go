@@ -61,6 +61,7 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, refs []uin
 		t := w.trackOf(p, shape)
 		w.endStride(t, seq)
 		justRenews := kind == event.Renew && t.Equal(&shape.terms) && t.Boot == shape.boot && !shape.beginsStep()
+		w.changes[seq-w.first+event.Seq(i)] = !justRenews || !t.running()
 		if t.isAhead(place) {
 			p.overtake(t, justRenews)
 		}
@@ -109,8 +110,9 @@ func (p *producer) overtake(t *track, justRenews bool) {
 
 // interrupt ends the steps of some events' sandboxes. The Book has those events already, but no
 // step may reach across one.
-func (w *folder) interrupt(p *producer, refs []uint16) {
-	for _, ref := range refs {
+func (w *folder) interrupt(p *producer, refs []uint16, changes []bool) {
+	for i, ref := range refs {
+		changes[i] = true
 		t := w.trackOf(p, &w.shapes[ref])
 		if t.slice != noSlice {
 			w.file(p, t)

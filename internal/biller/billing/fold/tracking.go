@@ -46,12 +46,8 @@ func appendBody(text *[]byte, body []byte, room uint32) extent {
 	return extent{at: uint32(at), length: uint32(copy((*text)[at:], body)), room: room}
 }
 
-// fingerprint finds a name among a producer's tracks. It is 96 bits of a block.Hash, and takes a tenth of the time of an ident.Key.
-type fingerprint [3]uint32
-
-func printOf(name *block.Hash) fingerprint {
-	return fingerprint{uint32(name[0]), uint32(name[1]), uint32(name[1] >> 32)}
-}
+// fingerprint finds a name among a producer's tracks. It takes a tenth of the time of an ident.Key.
+type fingerprint block.Name
 
 func (p *fingerprint) tag() uint32 { return p[0] }
 

@@ -19,11 +19,33 @@ func (w *folder) isBacklog(places []event.Time) bool {
 
 func (p *producer) journal() trail.Journal { return trail.Journal{Host: p.host, Epoch: p.Epoch} }
 
-// extendTrail adds a batch that has just been folded to its producer's trail. A usage event has no link, and none leads to it.
-func (w *folder) extendTrail(p *producer, first event.Seq, c *event.Columns, places []event.Time) {
-	if w.config.Trails == nil || !p.disorderly && w.isBacklog(places) {
-		return
+// remember adds a batch that has just been folded to its producer's trail, and abridges it, as far as either is wanted.
+// A transcript always gets a trail, since its cell may no longer have the events.
+func (w *folder) remember(p *producer, batch *Batch, c *event.Columns, places []event.Time) {
+	trailed := w.config.Trails != nil && (p.disorderly || batch.Past != nil || !w.isBacklog(places))
+	abridged := w.wantsAbridged(p, batch)
+	if trailed || abridged {
+		w.link(p, batch.FirstSeq, c)
 	}
+	if trailed {
+		if p.trail == nil {
+			p.trail = w.config.Trails.Trail(p.journal())
+		}
+		had := 0
+		if batch.Past != nil { // the stretches of a transcript overlap, and the earlier one has more links
+			had = int(min(max(p.trail.Next(), batch.FirstSeq)-batch.FirstSeq, event.Seq(len(places))))
+		}
+		if had < len(places) {
+			p.trail.Add(batch.FirstSeq+event.Seq(had), places[had:], w.links[had:])
+		}
+	}
+	if abridged {
+		w.abridge(p, batch, c)
+	}
+}
+
+// link fills w.links. A usage event has no link, and none leads to it.
+func (w *folder) link(p *producer, first event.Seq, c *event.Columns) {
 	w.links = slices.Grow(w.links[:0], c.Len())[:c.Len()]
 	for i, ref := range c.Refs {
 		shape, seq, kind := &w.shapes[ref], uint32(first)+uint32(i), c.Types[i]
@@ -40,10 +62,6 @@ func (w *folder) extendTrail(p *producer, first event.Seq, c *event.Columns, pla
 			w.links[i].Marks = rules.RereadMarks(kind, w.skimmer.Shape(int(ref)), w.level)
 		}
 	}
-	if p.trail == nil {
-		p.trail = w.config.Trails.Trail(p.journal())
-	}
-	p.trail.Add(first, places, w.links)
 }
 
 // linkedOf returns track.linked, wherever a shape's track is.

@@ -41,6 +41,8 @@ var ErrBadState = errors.New("the saved billing state cannot be read")
 type Page struct {
 	File, Last int64
 	Data       []byte
+	// Passing tells a Store that the file lasts only until a later save, and that Find is never asked about it.
+	Passing bool
 }
 
 var packing = sync.Pool{New: func() any { return new([]byte) }}

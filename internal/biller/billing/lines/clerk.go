@@ -29,15 +29,18 @@ func (c *Clerk) AddMeter(a Account, dimensions sets.Dimensions, name string, sum
 	c.add(a.Tenant, kind{a.Window, meterUnit, dimensions, name}, &Time{sum})
 }
 
-func (c *Clerk) addEntry(e *entry) {
-	if e.Time != (Time{}) {
-		c.AddTime(e.Account, e.Dimensions, "", &e.Time)
+func (c *Clerk) addEntry(e *entry) { c.AddLine(e.Account, &e.Line) }
+
+// AddLine adds all the amounts of a line.
+func (c *Clerk) AddLine(a Account, l *Line) {
+	if l.Time != (Time{}) {
+		c.AddTime(a, l.Dimensions, "", &l.Time)
 	}
-	for _, size := range e.Sizes {
-		c.add(e.Tenant, kind{e.Window, sizeUnit, e.Dimensions, size.Name}, &Time{size.Sum})
+	for _, size := range l.Sizes {
+		c.add(a.Tenant, kind{a.Window, sizeUnit, l.Dimensions, size.Name}, &Time{size.Sum})
 	}
-	for _, meter := range e.Meters {
-		c.AddMeter(e.Account, e.Dimensions, meter.Name, meter.Sum)
+	for _, meter := range l.Meters {
+		c.AddMeter(a, l.Dimensions, meter.Name, meter.Sum)
 	}
 }
 

@@ -1,10 +1,11 @@
 package lines
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 )
 
 // Rows is the rows of one stripe's accounts, which a Closing completes.
@@ -73,6 +74,7 @@ type finisher struct {
 	rows  Rows
 	run   *run
 	names map[string]string // copies, so that a row keeps no chunk in memory
+	slab  memory.Slab[Named]
 
 	account Account
 	list    List
@@ -118,7 +120,7 @@ func (f *finisher) write(l *Line) error {
 		f.run.parts[f.list.first] = append(f.run.parts[f.list.first], f.run.nextPlace())
 	}
 	f.list.count++
-	f.hashed = l.append(f.hashed[:0])
+	f.hashed = l.Append(f.hashed[:0])
 	f.list.hash += xxh3.Hash(f.hashed)
 	return f.run.add(f.account, l)
 }
@@ -149,7 +151,7 @@ func (f *finisher) keep(sums []Named) []Named {
 	if len(sums) == 0 {
 		return nil
 	}
-	sums = slices.Clone(sums)
+	sums = append(f.slab.Take(len(sums))[:0], sums...)
 	for i := range sums {
 		name, known := f.names[sums[i].Name]
 		if !known {

@@ -96,11 +96,11 @@ func joined(sums []Named) []Named {
 	return kept
 }
 
-// append encodes the line. Numbers are varints, and a text is a length and bytes.
+// Append encodes the line. Numbers are varints, and a text is a length and bytes.
 //
 //	line   dimensions text | 3 × sum | named, for the sizes | named, for the meters
 //	named  count | count × (name text | sum)
-func (l *Line) append(dst []byte) []byte {
+func (l *Line) Append(dst []byte) []byte {
 	dst = varint.AppendSized(dst, l.Dimensions)
 	for _, sum := range l.Time {
 		dst = sum.Append(dst)
@@ -117,8 +117,8 @@ func AppendNamed(dst []byte, sums []Named) []byte {
 	return dst
 }
 
-// read decodes what append wrote. The line's strings then point into the reader's bytes.
-func (l *Line) read(r *varint.Reader) {
+// Read decodes what Append wrote. The line's strings then point into the reader's bytes.
+func (l *Line) Read(r *varint.Reader) {
 	l.Dimensions = sets.Dimensions(ident.Borrow(r.Sized()))
 	for i := range l.Time {
 		l.Time[i] = wide.Read(r)

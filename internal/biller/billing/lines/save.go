@@ -37,6 +37,7 @@ func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (int6
 	put := func(content []byte, atLeast int64) error {
 		number := numbers.Add(1) - 1
 		page := history.NewPage(file, number, max(number, atLeast), content)
+		page.Passing = true
 		written.Add(int64(len(page.Data)))
 		return pages.Put([]history.Page{page})
 	}
@@ -46,7 +47,7 @@ func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (int6
 		defer func() { rests[worker] = content }()
 		return l.stripes[i].visit(func(e *entry) error {
 			content = binary.AppendVarint(content, int64(e.Window))
-			content = e.append(varint.AppendSized(content, names.Tenants.Value(e.Tenant)))
+			content = e.Append(varint.AppendSized(content, names.Tenants.Value(e.Tenant)))
 			if len(content) < pageBytes {
 				return nil
 			}
@@ -70,7 +71,7 @@ func (l *Ledger) Load(pages history.Store, file int64, names *ident.Names) error
 		for r := varint.NewReader(content); r.Len() > 0; {
 			e.Window = event.Time(r.Int())
 			e.Tenant = names.TenantNumber(ident.Borrow(r.Sized()))
-			if e.read(&r); r.Bad() {
+			if e.Read(&r); r.Bad() {
 				return fmt.Errorf("%w: a line is malformed", history.ErrBadState)
 			}
 			clerk.addEntry(&e)

@@ -15,7 +15,7 @@ import (
 // collector to follow. The form never outlasts the process, so it has numbers for tenants, hosts and sets. Numbers are
 // varints, and fixed ones are little-endian. The fixed fields are all that a slice needs of a sandbox that only runs on or renews.
 //
-//	sandbox  head | [renews] | source text | due | horizon | packed name text | older steps text | [terms] | [tail | any number of: host | step]
+//	sandbox  head | [renews] | source text | due | horizon | packed name text | older steps text | [remnants] | [terms] | [tail | any number of: host | step]
 //	head     length of all (4) | key (16) | tenant (4) | settled (8) | flags (1) | terms given (1) | last (8)
 //	renews   last − the tail's place (4) | last − before (4) | last seq (8) | gap in ms (4) | renews (4) | marks (1)
 //	terms    lease | 2 × size | 2 × set
@@ -143,6 +143,9 @@ func (sb *Sandbox) pack(dst []byte) []byte {
 	dst = appendVarints(dst, int64(sb.Due), int64(sb.Horizon-sb.origin(renewable)))
 	var name [64]byte
 	dst = varint.AppendSized(varint.AppendSized(dst, event.PackID(name[:0], sb.Name())), sb.Older())
+	if sb.Ended {
+		dst = append(dst, byte(sb.Remnants))
+	}
 	if ownTerms {
 		dst = appendVarints(dst, int64(terms.Lease), terms.Size[rules.VCPU], terms.Size[rules.Memory], int64(terms.Sets[rules.MoreSizes]), int64(terms.Sets[rules.DimensionSet]))
 	}
@@ -201,6 +204,9 @@ func (sb *Sandbox) unpack(p Packed) {
 	sb.NameBytes = int32(len(sb.room))
 	sb.room = append(sb.room, r.Sized()...)
 	sb.Text, sb.Others, sb.Terms = sb.room, sb.Others[:0], tail.Terms
+	if sb.Remnants = 0; sb.Ended {
+		sb.Remnants = Remnants(r.Uint())
+	}
 	if p[givenAt]&ownTermsBit != 0 {
 		sb.Terms.Given, sb.Terms.Lease = p[givenAt]&^ownTermsBit, event.Time(r.Int())
 		sb.Terms.Size = [...]int64{r.Int(), r.Int()}

@@ -54,7 +54,8 @@ func (st *Store) writeParts(file int64, totals []byte) (written int64, err error
 		}
 	}
 	bounds = append(bounds, totalsPart)
-	// A few pages at a time, so that they need little memory.
+	// A few pages at a time, so that they need little memory. Each uses the room of an earlier one, or a large book would make gigabytes of garbage.
+	rooms := make([]pageRoom, st.Pool.Workers)
 	for at := 0; at < len(bounds); at += st.Pool.Workers {
 		pages := make([]history.Page, min(st.Pool.Workers, len(bounds)-at))
 		err := st.Pool.All(len(pages), func(_, i int) (err error) {
@@ -62,7 +63,8 @@ func (st *Store) writeParts(file int64, totals []byte) (written int64, err error
 			if at+i > 0 {
 				first = bounds[at+i-1] + 1
 			}
-			pages[i], err = st.page(file, first, bounds[at+i], totals)
+			pages[i], err = st.page(&rooms[i], file, first, bounds[at+i], totals)
+			pages[i].Passing = true
 			return err
 		})
 		if err != nil {
@@ -81,9 +83,12 @@ func (st *Store) writeParts(file int64, totals []byte) (written int64, err error
 // savedBytes is about what a shard takes in a page.
 func (sh *Shard) savedBytes() int { return int(sh.HeldBytes()) + sh.stowed.packed }
 
+type pageRoom struct{ content, part []byte }
+
 // page encodes some consecutive parts.
-func (st *Store) page(file int64, first, last int, totals []byte) (history.Page, error) {
-	var content, room []byte
+func (st *Store) page(kept *pageRoom, file int64, first, last int, totals []byte) (history.Page, error) {
+	content, room := kept.content[:0], kept.part
+	defer func() { kept.content, kept.part = content, room }()
 	for part := first; part <= last; part++ {
 		if part == totalsPart {
 			room = append(room[:0], totals...)

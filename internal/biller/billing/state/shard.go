@@ -40,6 +40,8 @@ type Sandbox struct {
 	Open      bool // whether a host has a stay that it has not ended
 	// Ended says that all the steps that are put away are rules.Lives. No checkpoint or scratch file keeps it.
 	Ended bool
+	// Remnants goes with Ended.
+	Remnants Remnants
 	// Prepaid says that it has been charged to its window's end, and counts in its tenant's rates. No checkpoint or scratch file keeps it.
 	Prepaid bool
 	// Renewable says that it runs, and that timely renews from the source of its tail would only lengthen that tail. Likewise.
@@ -56,6 +58,16 @@ type Sandbox struct {
 	Text []byte
 	room []byte // for Text, if the Sandbox is reused for one after another
 }
+
+// Remnants says which later events the ended lives can bear on, beside those that need any such lives.
+type Remnants uint8
+
+const (
+	// Leased says that their rules.Lives.Leases is after the Horizon, so a lone stop needs them.
+	Leased Remnants = 1 << iota
+	// Collected is rules.Lives.Collected, so a wake in a new cell needs them.
+	Collected
+)
 
 // Clone returns a copy that shares no memory with a shard.
 func (sb *Sandbox) Clone() Sandbox {

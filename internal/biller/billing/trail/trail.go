@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // A Trail is a list of chunks. Numbers are varints.
@@ -74,6 +75,20 @@ func (l *Log) Forget(j Journal) { l.trails.Delete(j) }
 type Event struct {
 	Link  uint32
 	Marks rules.Marks // as rules.RereadMarks gives them
+}
+
+// Next returns the seq after those that have been added.
+func (t *Trail) Next() event.Seq {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.next
+}
+
+// Warm prepares for an Add by the same goroutine. The Trail may be nil.
+func (t *Trail) Warm() {
+	if t != nil {
+		warm.Slice(t.open[max(len(t.open)-1, 0):])
+	}
 }
 
 // Add takes consecutive events. Some may have been left out since the last call.

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -27,6 +28,7 @@ type DB struct {
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
 	SavesAtClose  bool               // whether each window is committed with a checkpoint at its end, as a biller does
+	Transcripts   *Transcripts       // may be nil
 
 	recoveries map[int]core.Recovery // of the last window or part
 	standbys   int64                 // that there have been
@@ -111,7 +113,7 @@ func (db *DB) posted(tenant string, from, to event.Time, visit func(billing.Row,
 // best first. The last is the zero cursor.
 func (db *DB) Cursors(slot int, since event.Time) (cursors []cell.Cursor) {
 	for _, c := range slices.Backward(db.resumes) {
-		if c.AsOf <= since {
+		if c.Through() <= since {
 			cursors = append(cursors, c.Cursors[slot])
 		}
 	}
@@ -126,11 +128,18 @@ func (db *DB) Rewind() {
 	db.Checkpoints = db.Checkpoints[:1]
 }
 
+func (db *DB) last() *core.Checkpoint {
+	if len(db.Checkpoints) == 0 {
+		return nil
+	}
+	return db.Checkpoints[len(db.Checkpoints)-1]
+}
+
 func (db *DB) keep(c *core.Checkpoint) {
 	db.resumes = append(db.resumes, c)
 	db.Checkpoints = core.Retain(append(db.Checkpoints, c), db.ClosedThrough)
 	maps.DeleteFunc(db.files, func(file int64, _ []history.Page) bool {
-		return file < c.File && !slices.Contains(db.spared, file) && !slices.ContainsFunc(db.Checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
+		return file < c.File && db.Transcripts == nil && !slices.Contains(db.spared, file) && !slices.ContainsFunc(db.Checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
 	})
 }
 
@@ -152,6 +161,9 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 	fresh, _ := b.Admit(outcome.Part)
 	err = b.db.add(fresh)
 	b.Book().Committed(b.db.Closed.Max(billing.Progress{Through: b.db.ClosedThrough}))
+	if err == nil && b.recorder != nil && fresh != nil {
+		return b.transcribe(fresh)
+	}
 	if err == nil && b.db.SavesAtClose && fresh != nil && fresh.Closed == nil {
 		return b.Save()
 	}
@@ -205,13 +217,17 @@ type Biller struct {
 
 	db       *DB
 	standsBy bool
-	awaited  *core.Window // the part that a standby has billed and the database lacks
+	awaited  *core.Window         // the part that a standby has billed and the database lacks
+	recorder *transcript.Recorder // if the DB has Transcripts
+	lives    []uint64             // for that
 }
 
 // Start loads the last checkpoint. It sets the Pages, Billed and Posted of config. Each cell must then be
 // read from the first of Cursors, for Biller.Book().AsOf, that it accepts.
 func (db *DB) Start(config core.Config) (*Biller, error) {
-	return db.start(config, db.saved())
+	b, err := db.start(config, db.saved())
+	b.lead()
+	return b, err
 }
 
 // StandBy is Start for a biller that commits nothing until TakeOver. The database must have a checkpoint.
@@ -241,6 +257,7 @@ func (b *Biller) Follow() error {
 // TakeOver has a standby commit from now on. The biller that did so far must have been dropped.
 func (b *Biller) TakeOver() error {
 	b.standsBy = false
+	b.lead()
 	return b.Follow()
 }
 
@@ -271,9 +288,12 @@ func (db *DB) saved() core.Saved {
 func (db *DB) start(config core.Config, saved core.Saved) (*Biller, error) {
 	config.Pages, config.Billed, config.Posted = db, db.billed, db.posted
 	saved.Rewound, db.rewound = db.rewound, nil
-	intake, closer, err := core.New(config, saved)
-	b := &Biller{Intake: intake, Closer: closer, db: db}
-	if err == nil && saved.Rewound != nil {
+	b := &Biller{db: db}
+	if db.Transcripts != nil {
+		db.Transcripts.record(b, &config, saved)
+	}
+	var err error
+	if b.Intake, b.Closer, err = core.New(config, saved); err == nil && saved.Rewound != nil {
 		err = b.Save()
 	}
 	return b, err
@@ -287,10 +307,17 @@ func (b *Biller) Read(slot int, page *reader.Page) error {
 	if b.OnFolding != nil {
 		folded = b.OnFolding(slot, page)
 	}
+	if b.recorder != nil {
+		b.AbridgeFrom, b.lives[slot] = b.recorder.From(), page.Cursor.Life
+	}
 	if err := b.Take(pages); err != nil {
 		return err
 	}
-	folded()
+	if folded(); b.recorder != nil {
+		if err := b.pour(); err != nil {
+			return err
+		}
+	}
 	if err := b.billSealed(); err != nil {
 		return err
 	}
@@ -304,6 +331,9 @@ func (b *Biller) Read(slot int, page *reader.Page) error {
 // billSealed bills the slices and parts that are ready, until a standby has to wait.
 func (b *Biller) billSealed() (err error) {
 	for err == nil && b.awaited == nil {
+		if err := b.tend(); err != nil {
+			return err
+		}
 		if sealed := b.Next(); sealed != nil {
 			err = b.commit(b.Close(sealed))
 		} else if part := b.NextPart(); part != nil {
@@ -317,7 +347,7 @@ func (b *Biller) billSealed() (err error) {
 
 // Save merges what the archive needs merged, and commits a checkpoint if a slice has ever been closed.
 func (b *Biller) Save() error {
-	if b.Book().AsOf == event.Unset || b.Book().AsOf < b.db.Checkpoints[len(b.db.Checkpoints)-1].AsOf {
+	if b.Book().AsOf == event.Unset || b.Book().AsOf < b.db.last().Through() {
 		return nil
 	}
 	if merge := b.Book().Store().PlanMerge(b.db); merge != nil {

@@ -1,8 +1,7 @@
 // Package witness records with the billing database that a delivery has sent something. A state that
 // is lost, or restored from an older copy, cannot show that by itself.
 //
-// PostgreSQL has the record in the table `deliveries`. A SQLite database has that table in a file
-// beside it, so that a delivery never takes the biller's lock.
+// The record is the database's table `deliveries`, so it cannot go back without the bills. The cells notice when those do.
 package witness
 
 import (
@@ -10,18 +9,19 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"net/url"
+	"io/fs"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 )
 
 const (
-	fileSuffix = ".deliveries"
-	timeout    = 30 * time.Second
+	// Release 0.5.0 kept the table in a file beside a SQLite database. That file is still read, and never written.
+	formerSuffix = ".deliveries"
+	timeout      = 30 * time.Second
 )
 
 // Mark stands for one moment in the life of a state.
@@ -37,30 +37,60 @@ type Witness struct {
 
 // Latest returns the latest mark under any of the names, or the zero Mark.
 func (w Witness) Latest(ctx context.Context, names []string) (latest Mark, err error) {
+	read := func(dsn string) error {
+		marks, err := readMarks(ctx, dsn)
+		for _, name := range names {
+			if marks[name].Serial > latest.Serial {
+				latest = marks[name]
+			}
+		}
+		return err
+	}
+	if err := read(w.DSN); err != nil || !dbconn.IsFile(w.DSN) {
+		return latest, err
+	}
+	path, err := filepath.EvalSymlinks(w.DSN)
+	if err != nil {
+		return latest, err
+	}
+	if err := read(path + formerSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return latest, err
+	}
+	return latest, nil
+}
+
+// readMarks returns a database's marks by name.
+func readMarks(ctx context.Context, dsn string) (map[string]Mark, error) {
 	type entry struct {
 		name string
 		Mark
 	}
-	err = w.transact(ctx, func(ctx context.Context, tx *sql.Tx) error {
+	marks := map[string]Mark{}
+	return marks, transact(ctx, dsn, false, func(ctx context.Context, tx *sql.Tx) error {
 		fields := func(e *entry) []any { return []any{&e.name, &e.Serial, &e.Through} }
 		entries, err := state.QueryAll(ctx, tx, fields, "SELECT name, serial, through FROM deliveries")
 		for _, e := range entries {
-			if e.Serial > latest.Serial && slices.Contains(names, e.name) {
-				latest = e.Mark
-			}
+			marks[e.name] = e.Mark
 		}
 		return err
 	})
-	return latest, err
 }
 
 // Record saves a mark under each name that has no later one.
 func (w Witness) Record(ctx context.Context, names []string, mark Mark) error {
+	r := request{names, mark}
+	if dbconn.IsFile(w.DSN) && w.handOver(ctx, r, takeWithin) {
+		return w.await(ctx, r)
+	}
+	return w.write(ctx, r)
+}
+
+func (w Witness) write(ctx context.Context, r request) error {
 	const record = `INSERT INTO deliveries VALUES ($1, $2, $3)
 		ON CONFLICT (name) DO UPDATE SET serial = excluded.serial, through = excluded.through WHERE deliveries.serial < excluded.serial`
-	return w.transact(ctx, func(ctx context.Context, tx *sql.Tx) error {
-		for _, name := range names {
-			if _, err := tx.ExecContext(ctx, record, name, mark.Serial, mark.Through); err != nil {
+	return transact(ctx, w.DSN, true, func(ctx context.Context, tx *sql.Tx) error {
+		for _, name := range r.Names {
+			if _, err := tx.ExecContext(ctx, record, name, r.Mark.Serial, r.Mark.Through); err != nil {
 				return err
 			}
 		}
@@ -68,31 +98,28 @@ func (w Witness) Record(ctx context.Context, names []string, mark Mark) error {
 	})
 }
 
-// transact does work in one transaction, after creating the table if it is missing.
-func (w Witness) transact(ctx context.Context, work func(context.Context, *sql.Tx) error) (err error) {
-	open, place := w.openPostgres, "the billing database's table `deliveries`"
-	if dbconn.IsFile(w.DSN) {
-		open, place = w.openFile, w.DSN+fileSuffix
-	}
+// transact does work in one transaction. If the table is missing, a write creates it, and a read has nothing to do.
+// On SQLite only a write takes the biller's lock.
+func transact(ctx context.Context, dsn string, writes bool, work func(context.Context, *sql.Tx) error) (err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("nothing is sent to Stripe until `deliver` can create and write %s: %w", place, err)
+			err = fmt.Errorf("nothing is sent to Stripe until `deliver` can create and write the billing database's table `deliveries`: %w", err)
 		}
 	}()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	db, hasTable, err := open()
+	db, err := open(ctx, dsn)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, db.Close()) }()
-	tx, err := db.BeginTx(ctx, nil)
+	defer func() { err = errors.Join(err, db.close()) }()
+	tx, err := db.pool.BeginTx(ctx, &sql.TxOptions{ReadOnly: !writes})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }()
 	var exists bool // PostgreSQL refuses even IF NOT EXISTS to a user who may not create tables
-	if err := tx.QueryRowContext(ctx, hasTable).Scan(&exists); err != nil {
+	if err := tx.QueryRowContext(ctx, db.hasTable).Scan(&exists); err != nil || !exists && !writes {
 		return err
 	}
 	if !exists {
@@ -101,26 +128,32 @@ func (w Witness) transact(ctx context.Context, work func(context.Context, *sql.T
 			return err
 		}
 	}
-	if err := work(ctx, tx); err != nil {
+	if err := work(ctx, tx); err != nil || !writes {
 		return err
 	}
-	return tx.Commit()
+	return db.commit(ctx, tx)
 }
 
-func (w Witness) openPostgres() (db *sql.DB, hasTable string, err error) {
-	server, err := dbconn.OpenPostgres(w.DSN, dbconn.Use{Writes: true})
-	return server.Pool, "SELECT to_regclass('deliveries') IS NOT NULL", err
+// connection is to a database of either kind.
+type connection struct {
+	pool     *sql.DB
+	hasTable string // a query
+	commit   func(context.Context, *sql.Tx) error
+	close    func() error
 }
 
-func (w Witness) openFile() (db *sql.DB, hasTable string, err error) {
-	path, err := filepath.Abs(w.DSN)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
+func open(ctx context.Context, dsn string) (connection, error) {
+	if dbconn.IsFile(dsn) {
+		file, err := sqlitefile.Open(ctx, dsn, false)
+		if err != nil {
+			return connection{}, err
+		}
+		return connection{file.Pool, "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'deliveries'", file.CommitAsGuest, file.Close}, nil
 	}
+	server, err := dbconn.OpenPostgres(dsn, dbconn.Use{Writes: true})
 	if err != nil {
-		return nil, "", err
+		return connection{}, err
 	}
-	const settings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=synchronous(extra)"
-	db, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path + fileSuffix}).String()+settings)
-	return db, "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'deliveries'", err
+	commit := func(_ context.Context, tx *sql.Tx) error { return tx.Commit() }
+	return connection{server.Pool, "SELECT to_regclass('deliveries') IS NOT NULL", commit, server.Pool.Close}, nil
 }

@@ -41,16 +41,16 @@ type Row struct {
 
 // Log is a committed log. Its exported fields may be read while nothing is being added.
 type Log struct {
-	// VolumeBytes, if set, makes Store pack the log into volumes.
-	VolumeBytes int64
-	Rows        []Row
-	Notices     []cell.Notice
-	Losses      []*wire.Loss
+	Rows    []Row
+	Notices []cell.Notice
+	Losses  []*wire.Loss
 	// Frontier and Held are what the replicas say of tenants. Set them before serving.
 	Frontier event.Time
 	Held     []string
 	// Drift, if set, gives tenants and sandboxes new names after each so many entries, and has void entries be rare.
 	Drift int
+	// Numbering has hosts number most of their batches, in generations of up to so many entries. Zero turns that off.
+	Numbering int
 	// Passing, if set, gives entries a cutoff.
 	Passing bool
 
@@ -63,6 +63,9 @@ type Log struct {
 	seqs            map[string]event.Seq
 	sums            map[string]event.Sum
 	open            map[event.Time]*wire.Window
+	generations     map[string]*hostGeneration
+	definedFrom     map[uint64]uint64 // of each live entry
+	ordinary        map[string][]byte // each numbered block, as it was
 	cutoff          event.Time
 	late            *wire.Window
 	grown           chan struct{} // closed and replaced at each entry
@@ -71,8 +74,9 @@ type Log struct {
 // NewLog returns a log of so many random entries.
 func NewLog(seed uint64, entries int) *Log {
 	l := &Log{
-		rand: rand.New(rand.NewPCG(seed, 0)), watermarks: []event.Time{event.Unset},
+		Numbering: 25, generations: map[string]*hostGeneration{}, rand: rand.New(rand.NewPCG(seed, 0)), watermarks: []event.Time{event.Unset},
 		seqs: map[string]event.Seq{}, sums: map[string]event.Sum{}, open: map[event.Time]*wire.Window{}, late: new(wire.Window), grown: make(chan struct{}),
+		definedFrom: map[uint64]uint64{}, ordinary: map[string][]byte{},
 	}
 	l.Grow(entries)
 	return l
@@ -99,7 +103,7 @@ func (l *Log) WatermarkAt(c cell.Cursor) event.Time {
 func (l *Log) Add(e *wire.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e.Version, e.Term = wire.EntryVersion, 1
+	e.Version, e.Term, e.Lookback = wire.EntryVersion, 1, l.lookback()
 	l.add(e, event.Time(e.Watermark))
 }
 
@@ -124,6 +128,9 @@ func (l *Log) add(e *wire.Entry, watermark event.Time) {
 	}
 	l.records = append(l.records, feed.Record{Index: uint64(len(l.records) + 1), Term: 1, Data: data})
 	l.watermarks = append(l.watermarks, watermark)
+	if index := uint64(len(l.records)); e.GetTerm() == 1 {
+		l.definedFrom[index] = index - e.Lookback
+	}
 	close(l.grown)
 	l.grown = make(chan struct{})
 }
@@ -166,6 +173,9 @@ func (l *Log) randomEntry(before event.Time) *wire.Entry {
 		e.Batches = append(e.Batches, l.randomLanding(floor, &at))
 	}
 	e.Added = added(l.Rows[earlier:])
+	if l.Numbering > 0 {
+		l.number(e, at.Index)
+	}
 	if l.Passing {
 		l.pass(e, l.Rows[earlier:])
 	}

@@ -39,6 +39,8 @@ type Replica struct {
 	Stop func()
 	// Dropped is how many entries retention has removed.
 	Dropped atomic.Uint64
+	// Damaged, if set, is an entry that fails each Read that reaches it.
+	Damaged atomic.Uint64
 	// CutAt, if set, is the last entry that the replica got before it lost touch with its cell.
 	CutAt atomic.Uint64
 	// Lagging makes the replica apply entries, and yet never catch up with its cell.
@@ -55,6 +57,8 @@ type Replica struct {
 	OnlyTenant string
 	// BeforeRead, if set before any request, is called at the start of each Read.
 	BeforeRead func(entry.Wanted)
+	// Definitions is what the replica keeps of numbered blocks.
+	Definitions feed.Definitions
 
 	log   *Log
 	peers []string
@@ -145,13 +149,16 @@ func (r *Replica) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed
 	for ; end < hi && maxBytes > 0; end++ {
 		maxBytes -= len(r.log.records[end-1].Data)
 	}
-	if !wanted.AllShapes() {
-		return sift(r.log.records[lo-1:end-1], wanted.Shape)
+	if at := r.Damaged.Load(); lo <= at && at < end {
+		return nil, cell.Errorf(cell.Unavailable, "entry %d is damaged", at)
+	}
+	if !wanted.AllShapes() && (r.log.Numbering == 0 || r.OnlyTenant != "") {
+		return r.log.sift(r.log.records[lo-1:end-1], wanted.Shape)
 	}
 	return r.log.records[lo-1 : end-1], nil
 }
 
-func sift(records []feed.Record, wanted func(*event.Shape) bool) (sifted []feed.Record, err error) {
+func (l *Log) sift(records []feed.Record, wanted func(*event.Shape) bool) (sifted []feed.Record, err error) {
 	for _, record := range records {
 		var e wire.Entry
 		var c event.Columns
@@ -159,7 +166,11 @@ func sift(records []feed.Record, wanted func(*event.Shape) bool) (sifted []feed.
 			return nil, err
 		}
 		for i, b := range e.Batches {
-			if block.Decode(b.Block, &c) == nil && !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return wanted(&s) }) {
+			ordinary, numbered := l.ordinary[string(b.Block)]
+			if !numbered {
+				ordinary = b.Block
+			}
+			if block.Decode(ordinary, &c) == nil && !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return wanted(&s) }) {
 				key := event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}.DigestKey()
 				for start, t := range c.Tallies(key, event.Seq(b.FirstSeq), Window) {
 					e.LeftOut = append(e.LeftOut, &wire.Window{Start: int64(start), Events: t.Events, Moved: t.Moved, Digest: uint64(t.Digest)})
@@ -176,7 +187,11 @@ func sift(records []feed.Record, wanted func(*event.Shape) bool) (sifted []feed.
 }
 
 // History implements feed.Source.
-func (r *Replica) History() feed.History { return r.log.history }
+func (r *Replica) History() feed.History {
+	h := r.log.history
+	h.Definitions = &r.Definitions
+	return h
+}
 
 // Unsealed implements feed.Source.
 func (r *Replica) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {
@@ -191,6 +206,9 @@ func (r *Replica) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error
 	}
 	return open, nil
 }
+
+// Amendments implements feed.Source.
+func (r *Replica) Amendments() int { return 0 }
 
 // OpenWindow implements feed.Source.
 func (r *Replica) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {

@@ -5,16 +5,14 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
-	"github.com/larchpoint/plimsoll/internal/store/numbered"
-	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// Store writes the log to segments in the directory "log", packs those up to an entry, and shelves
-// some. Replicas read from there from now on, so the log must not grow. No segment has a catalog yet.
-func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64, packThrough uint64) feed.History {
-	stored, err := seglog.Open(files, "log", seglog.Options{SegmentBytes: segmentBytes, ShelfSegments: 5, Unpack: pack.Unpack, OpenTable: numbered.OpenTable})
+// Store writes the log to segments in the directory "log", and shelves some.
+// Replicas read from there from now on, so the log must not grow. No segment has a catalog yet.
+func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64) feed.History {
+	stored, err := seglog.Open(files, "log", seglog.Options{SegmentBytes: segmentBytes, ShelfSegments: 5})
 	for i := 0; i < len(l.records) && err == nil; i++ {
 		r := l.records[i]
 		err = stored.Append([]seglog.Entry{{Index: r.Index, Term: r.Term, Data: r.Data}})
@@ -22,10 +20,8 @@ func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64, packThrough
 	if err == nil {
 		err = stored.Sync()
 	}
-	packer := pack.Packer{VolumeBytes: l.VolumeBytes, OnlyVolumes: true}
-	defer packer.Close()
-	for more := true; more && err == nil; {
-		more, err = packer.Step(stored, packThrough)
+	for i := 0; i < 2 && err == nil; i++ {
+		err = stored.Shelve(uint64(len(l.records)) * 3 / 4)
 	}
 	if err != nil {
 		t.Fatal(err)

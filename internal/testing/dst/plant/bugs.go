@@ -7,11 +7,71 @@ var bugs = []bug{
 	{"down: an event that waits for its sync is overlooked", "agent/journal/inventory/resumed.go", "first = waiting.Resumption", "_ = waiting"},
 	{"down: a start forgets the first event of the boot", "agent/journal/running/stored.go", "t.LastResumed = max(t.LastResumed, s.Resumed.At)", ""},
 	{"down: a renew after a forced exit is not marked", "agent/journal/sandboxes.go", "!placed.Type.IsTake() || j.sandboxes", "j.sandboxes"},
+	{"down: a start forgets which boot a record is of", "agent/journal/inventory/list.go", "s.noteOwn(c, from, r.Flags)", "s.noteOwn(c, from, 0)"},
 	{"down: a reboot leaves a forced reap with no end", "agent/journal/running/exits.go", "e.setEnd(End{Moment: Moment{e.Time, e.spell}})", ""},
+
+	// Collectors. Each with a prefix is caught by the seeded test of that source.
+	{"pods: a restart replays nothing", "collect/pods/source.go", "try < replayTries", "false"},
+	{"pods: a broken replay passes for whole", "collect/pods/source.go", "return false, ctx.Err()", "return true, ctx.Err()"},
+	{"pods: a stale status is renewed after a reboot", "collect/book.go", "s.Running && !s.Unsure", "s.Running"},
+	{"a vanished pod is left to its lease", "collect/sender.go", "if b.lostRuns {", "if false {"},
+	{"a collector's pause goes unnoticed", "collect/cgroups/tree.go", " && seen >= t.resumed", ""},
+	{"a backup of a collector's state is believed", "collect/inherited.go", "err != nil || standing.Latest {", "true {"},
+	{"a restored collector trusts ids that are forgotten", "collect/inherited.go", "if !b.Closed {", "if false {"},
+	{"pods: a change is confirmed with no answer", "collect/sender.go", "if err == nil {\n\t\ts.Update(work.confirm)", "if s.Update(work.confirm); err == nil {"},
+	{"cgroups: the amount that was metered is not saved", "collect/book.go", `json:"metered,omitzero"`, `json:"-"`},
+	{"cgroups: an inode of an earlier boot is the same cgroup", "collect/cgroups/tree.go", "b.BootID+identity", "identity"},
+	{"cgroups: an unseen end is dated at the return", "collect/cgroups/tree.go", "if seen > 0 &&", "if seen == 0 ||"},
+	{"cgroups: a reading that waits is lost with its cgroup", "collect/book.go", " || !s.Running || !s.idSince", " || !s.idSince"},
+
+	// A new journal's reading of its ids. Each is caught by the seeds.
+	{"reading: a session that sends bounds takes the reading for done", "agent/shipper/recall.go", "s.reads, s.limit, s.sent, s.promised = true, limit{0, errUncompared},", "s.recalling.end()\ns.limit, s.sent, s.promised = limit{runs.End, nil},"},
+
+	// Reading numbered blocks. Each is caught by the test that byHand names, or else by the simulation.
+	{"lookback: a stream is sent no earlier definitions", "store/feed/lookback.go", "data != nil {", "data != nil && false {"},
+	{"lookback: retention drops it", "store/intake/retention.go", "return c.DefinedFrom(keep)", "return keep"},
+	{"lookback: a mark that is thinned out takes it along", "store/ledger/retention.go", " && all[i].DefinedFrom != 0 {", " && false {"},
+	{"lookback: a read begins at the first entry that is kept", "store/feed/lookback.go", "found && e.DefinedFrom(index) < first:", "found && false:"},
+	{"lookback: a search asks only a segment's own catalog", "store/catalog/search.go", "from := h.definedFrom()", "from := h.first"},
+	{"lookback: a glossary forgets an open generation", "store/feed/definitions.go", "o.began >= g.from && !replaced", "o.began >= g.oldest && !replaced"},
+	{"lookback: the archive drops it", "store/backup.go", "l.DefinedFrom(b.Retained), l.DefinedFrom(b.Needed), l.DefinedFrom(b.Recent)", "b.Retained, b.Needed, b.Recent"},
+	{"lookback: a recovery keeps numbered blocks", "store/recovery/cutoff.go", "b.Block, err = b.Plain(); err == nil", "_, err = b.Plain(); err == nil"},
+	{"lookback: a backlog does not end it", "store/intake/generations.go", "l.bytes >= size", "false"},
+
+	// Sums of a period. Each is caught by comparing them with what was written.
+	{"sums: a subtotal's day is read again", "biller/billdb/sum_rows.go", "into, days...)", "into, days[:len(days)/2]...)"},
+	{"sums: a subtotal reaches past the range", "biller/billdb/subtotals.go", "day.Add(Day) <= to;", "day < to;"},
+	{"sums: lines that a subtotal lacks are left out", "biller/sums/stored.go", "total.WantsLines() && !hasLines", "false && !hasLines"},
+	{"sums: as used keeps corrections of earlier windows", "biller/billdb/sum.go", "total.Negate()", "_ = total"},
+	{"sums: a name is taken for the one in its place", "biller/sums/total.go", " || to[at].Name != name", ""},
+
+	// The ended lives of a much reused name.
+	{"lives: a lone stop never needs them", "biller/billing/lives.go", "left&state.Leased != 0 && v.HasLoneStop", "false"},
+	{"lives: every collector is believed", "biller/billing/lives.go", "left&state.Collected != 0 && v.WakesAbroad", "false"},
+	{"lives: a late stop is judged without their leases", "biller/billing/lives.go", ", min(lives.Leases, kept))", ")"},
 
 	// Parked streams. Each is caught by the seeded test of chopped streams.
 	{"parked: part of a message is dropped", "sys/link/parked.go", "slices.Concat(rest, c.unread.early)", "c.unread.early"},
 	{"parked: a message that needs a goroutine is dropped", "sys/link/parked.go", "|| !take(body) {", "|| !take(body) && false {"},
+
+	// A power cut that leaves a replica off.
+	{"blackout: a silent clock is forgotten", "store/consensus/celltime.go", "c.clocks.walls[p.id] = r.Wall", "c.clocks.walls[p.id] = c.now.WallOffset()"},
+	{"blackout: a restart forgets a dispute", "store/consensus/celltime.go", "return c.clocks.wasDisputed", "return false"},
+	{"blackout: a peer's dispute is ignored", "store/consensus/celltime.go", "h.disputed || ", ""},
+	{"blackout: no replica is waited for", "store/consensus/celltime.go", " || c.now.Boot-c.clocks.arrivedAt < bootsWithin", ""},
+	{"blackout: two clocks are enough", "store/consensus/celltime.go", " || len(heard)+1 < leastClocks", ""},
+
+	// Numbered blocks. The host catches the first, and a reader's checksum the second.
+	{"numbers: an event takes another sandbox's number", "format/generation/encoder.go", "\t\t\treturn at\n", "\t\t\treturn at / 2\n"},
+	{"numbers: a block changes after it is read back", "format/generation/encoder.go", "\treturn out, nil\n", "\tout[len(out)-1] ^= byte(len(c.IDs.Packed) & 1)\n\treturn out, nil\n"},
+	{"numbers: a resumed host skips lost definitions", "format/generation/encoder.go", "text[landed.Bytes:], e.unsent", "e.unsent"},
+	{"numbers: other definitions pass for the right ones", "format/generation/table.go", "m == t.state.Mark ||", "m.Bytes == t.state.Bytes ||"},
+	{"numbers: the leader takes a generation that has ended", "store/checked/numbered.go", "case !head.Continues(", "case false && !head.Continues("},
+	{"numbers: a follower keeps ended generations", "store/ledger/ledger.go", "b.index < e.DefinedFrom(index)", "false"},
+	{"numbers: the lookback is one entry short", "store/ledger/generations.go", "index - g.beginnings[0].index", "max(index-g.beginnings[0].index, 1) - 1"},
+	// A full store.
+	{"room: an adoption lands ahead of a return that cannot follow it", "store/intake/horizon.go", " && !c.wouldOverfill(s)", ""},
+	{"room: the cutoff goes on with no host", "store/intake/cutoff.go", "case h.Cause == cell.CauseStoreFull:", "case false:"},
 
 	// Failover.
 	{"failover: probes carry entries", "store/consensus/storage.go", "m.Entries = nil", "_ = m"},
@@ -20,7 +80,7 @@ var bugs = []bug{
 
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
-	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State, b.savedAt = saved, saved.AsOf", "b.State, b.savedAt, b.SetsGiven = saved, saved.AsOf, 0"},
+	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State = saved", "b.State, b.SetsGiven = saved, 0"},
 	{"lines: a renew with other dimensions joins its step", "biller/billing/rules/step.go", " && t.Sets == u.Sets", ""},
 	{"lines: a late change leaves renews their dimensions", "biller/billing/rules/stays.go", "given.Sets, given.Given = Sets{}, given.Given&^SetBits", ""},
 	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
@@ -55,9 +115,20 @@ var bugs = []bug{
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
 	{"due: a recovered cell's late events are lost", "biller/billdb/cutoff.go", "if named.To < closedThrough {", "if true {"},
-	{"due: a transcript forgets the cutoff", "biller/transcript/transcript.go", "if b.Cutoff == event.Unset {", "if true {"},
+	{"due: a transcript forgets the cutoff", "biller/billing/fold/fold.go", "w.remember(p, batch, c, places)", "w.remember(p, batch, batch.Columns, places)"},
 	{"due: a restored database forgets the setting", "biller/cutoff.go", "if len(lost) == 0 {", "if true {"},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
+
+	// Amendments. Each is caught by the biller's seeded test of them, unless byHand names another test.
+	{"amend: a biller fetches them only once", "biller/amendments.go", "page.Amendments <= had.Total {", "page.Amendments == 0 || had.Total > 0 {"},
+	{"amend: one that two cells have counts twice", "biller/amendments.go", "amendment.Lacking(a.all, a.bySlot[slot].Amendments)", "amendment.Lacking(nil, a.bySlot[slot].Amendments)"},
+	{"amend: an early row lacks them", "biller/billing/early.go", "return moves.Of(tenant) == end", "return false"},
+	{"amend: a whole window repeats those of an early row", "biller/billing/advance.go", "return b.Ahead.Of(tenant) < b.AsOf", "return true"},
+	{"amend: an adjustment lacks their lines", "biller/billing/amendments.go", "clerk.AddLine(lines.Account{Window: adjustment.For, Tenant: tenant}, line)", ""},
+	{"amend: a void overlooks the windows that closed before it was due", "biller/billdb/amendments_voids.go", "if slices.Contains(fresh, void) {", "if false && slices.Contains(fresh, void) {"},
+	{"amend: a void is listed for its own amounts", "biller/billdb/amendments_voids.go", "rest.Add(&l, -1)", "_ = l"},
+	{"amend: a recovered cell keeps those that it has lost", "biller/amendments.go", "had = bills.AmendmentPage{Life: page.Cursor.Life}", "had.Life = page.Cursor.Life"},
+	{"amend: one is due in a window that is closed for some tenants", "store/intake/amendments.go", "max(d.Head.Clock(), d.Head.Floor(), d.Head.Cutoff())", "d.Head.Clock()"},
 
 	// The pages of the billing database. Each is caught by the seeded test of their streams, unless byHand names another test.
 	{"pages: a commit overlooks a lost page", "biller/billdb/streams.go", "return tx.require(ctx, 0, errSwap, query, args...)", "return tx.send(ctx, query, args...)"},
@@ -65,6 +136,12 @@ var bugs = []bug{
 	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
 	{"pages: a size is stored whole, and read with its factor", "biller/billdb/billtext/page_encode.go", "e.addSum(&sizes[i].Sum, factor)", "e.addSum(&sizes[i].Sum, 1)"},
 	{"pages: two parts of a row share a page", "biller/billdb/stage.go", "part); count > LinesPerPart", "part); count > 2*LinesPerPart"},
+	{"abridged: a link leads out of its leg", "biller/billing/fold/abridge.go", "link != 0 && event.Seq(link) < seq-p.barrier", "link != 0"},
+	{"abridged: a renew repeats the terms of a stop", "biller/billing/fold/track.go", "!justRenews || !t.running()", "!justRenews"},
+	{"abridged: a renew with only meters is a plain one", "biller/billing/fold/abridge.go", " && w.shapes[ref].marks == 0", ""},
+	{"transcript: a window's finds are left out", "biller/core/transcript.go", "slices.Concat(was.Finds, e.Finds)", "slices.Concat(was.Finds)"},
+	{"transcript: a save drops what later events link to", "biller/transcript/recorder.go", "r.endOfLeg(page.latest) - 1", "page.latest"},
+	{"transcript: a standby goes on from a leader that began later", "biller/transcript/recorder.go", " || !r.isFloor(p.From)", ""},
 	{"pages: a successor inherits more than was read", "biller/fold.go", "s.recorder.Reach(low, s.lives)", "s.recorder.Reach(low+1e6, s.lives)"},
 
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
@@ -168,18 +245,6 @@ var bugs = []bug{
 	{"stripe: a trial's remainder is charged", "deliver/stripe/convert.go", `" in a trial"`, `""`},
 	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
 
-	// Volumes.
-	{"volumes: a subject's usual terms change", "store/numbered/writer.go", "usual[0] == 0 && s.Meters == 0", "true"},
-	{"volumes: a peer's copy has the wrong entries in each chunk", "store/seglog/slice.go", "a.Add(rest[:part.Bytes], part.Entries)", "a.Add(rest[:part.Bytes], part.Entries+1)"},
-	{"volumes: a peer's file need not match its receipt", "store/seglog/substitute.go", "s.received != s.File", "false"},
-	{"volumes: a peer's file may be of other entries", "store/seglog/substitute.go", "own != s.Entries", "own == 0"},
-	{"volumes: a split segment's rest is not synced", "store/seglog/split.go", "next == end || ", ""},
-	{"volumes: a split segment loses its last entry", "store/seglog/split.go", "l.copyRecords(rest, end)", "l.copyRecords(rest, end-1)"},
-	{"volumes: a peer's packed segment is not decoded", "store/supply/take.go", "part.Slice == nil", "false"},
-	{"volumes: a stuck supplier is awaited for ever", "store/supply/supply.go", "w.overdue = s.Through", ""},
-	{"volumes: a damaged chunk is read", "store/seglog/volume.go", "err == nil && crc.Of(data) != x.sum", "false"},
-	{"volumes: a catalog lacks the table's names", "store/catalog/build.go", "b.addNames(chunk.Table)", "b.named = true"},
-
 	// Hosts.
 	{"journal confirms before its sync", "agent/journal/wal/commit.go", "fatal = c.file.Sync()", "fatal = nil"},
 	{"journal goes on after a failed sync", "agent/journal/wal/commit.go", "c.broken = fatal != nil", "fatal = nil"},
@@ -230,7 +295,6 @@ var bugs = []bug{
 	{"saturated replicas get no grace", "store/ballot/patience.go", "stallTimes*stalls-usual", "stalls-usual"},
 	{"stalled leader is waited for without end", "store/ballot/patience.go", "+max(livedOn, 0), LongestGrace)", ", LongestGrace) + max(livedOn, 0)"},
 	{"hosts' connections do not order the campaigns", "store/ballot/order.go", "missing := most - v.Hosts", "missing := int64(0)"},
-	{"parcels are fetched one at a time", "store/consensus/history.go", "Batch: true", "Batch: false"},
 
 	// Levels.
 	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
@@ -241,7 +305,6 @@ var bugs = []bug{
 	{"levels: salvaged events land at level 1", "store/recovery/salvage.go", "d.Raise(part.LevelAfter())", ""},
 	{"levels: checkpoint forgets the level", "store/ledger/checkpoint.go", "l.level = wire.LevelOf(s.Level)", ""},
 	{"levels: raising entry has the old version", "store/ledger/level.go", "e.Version = wire.RaisingEntryVersion", ""},
-	{"levels: joined run spans an upgrade", "store/pack/join.go", "if i > from && (entry.RaisesLevel", "if false && (entry.RaisesLevel"},
 	{"levels: old biller reads on", "store/feed/level.go", "if !w.wanted.NoIDs ||", "if true ||"},
 	{"levels: page has an event that its reader does not know", "store/feed/page.go", "if gated {", "if gated && false {"},
 	{"two databases share a position", "store/ledger/readers.go", "return owned\n", "return name\n"},
@@ -312,9 +375,10 @@ var bugs = []bug{
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.Apply(r, e)", "o := shifts.Apply(r, e)\ne.Dimensions = nil"},
 
 	// The cutoff.
+	{"cutoff: a host waits on one replica at a time", "agent/shipper/announcements.go", "return r.roster.Beside(r.current)", "return nil"},
 	{"cutoff: it passes nobody", "store/intake/cutoff.go", "return now.Boot >= quietFrom+passAfter", "return false"},
 	{"cutoff: a new leader passes the hosts that it has yet to hear", "store/intake/cutoff.go", "t.head.Passes(p) || c.isGone(p, now)", "true"},
-	{"cutoff: it passes a host that waits for the store", "store/intake/cutoff.go", "case t.head.Passes(p), t.cutter", "case true, t.cutter"},
+	{"cutoff: it passes a host that waits for the store", "store/intake/cutoff.go", "case t.cutter.jammed", "case true, t.cutter.jammed"},
 	{"cutoff: it rises before a recovered cell is back", "store/ledger/cutoff.go", " || !l.FrontierMayRise()", " || l.unconfirmed"},
 	{"cutoff: a new life forgets it", "store/ledger/ledger.go", "l.forgetGrants()", "l.forgetGrants()\nl.cutoff = cutoff{}"},
 	{"cutoff: a late batch is not marked", "store/ledger/producers.go", "|| p.Bound < l.cutoff.at", "|| b.Bound < l.cutoff.at"},
@@ -322,10 +386,9 @@ var bugs = []bug{
 	{"cutoff: a checkpoint forgets the late events", "store/ledger/checkpoint.go", "late: entry.Tally(s.Late)", "late: entry.Tally(nil)"},
 	{"cutoff: a cut names only the lowest bound", "store/ledger/cutoff.go", "if p.Bound < end {", "if p.Bound <= l.watermark {"},
 	{"cutoff: an unconfirmed recovery names no resent event", "store/ledger/cutoff.go", "return l.unconfirmed || p.Bound", "return p.Bound"},
-	{"cutoff: the feed leaves out an entry that only cuts", "store/feed/stream.go", " && s.Cuts == nil", ""},
+	{"cutoff: the feed leaves out an entry that only cuts", "store/feed/selection.go", " || s.Cuts != nil", ""},
 	{"cutoff: the bills move the events of incomplete windows", "agent/shipper/recovery.go", "r.closed = r.closed.Within(complete.With(r.billed))", "_ = complete"},
 	{"cutoff: a passed host takes the bills for proof of a copy", "agent/shipper/outrun.go", "passed.Promised < f.completeBefore", "passed.Promised < f.billedBefore"},
-	{"cutoff: a joined run has late batches", "store/pack/join.go", "if entry.MarksBatches(e.before) || entry.MarksBatches(e.after) {", "if false {"},
 	{"cutoff: a catalog's stride passes a cut", "store/catalog/build.go", "crosses || e.Cuts != nil ||", "crosses ||"},
 
 	// Grants.
@@ -359,22 +422,51 @@ var bugs = []bug{
 }
 
 var (
+	missingClocks   = test{"store/consensus", "TestBug3021ACellGoesOnWithoutAMissingClockUnlessOneHasDiffered"}
 	settlingStories = test{"deliver/stripe", "TestNothingIsChargedTwiceOrLostInSilenceWhateverIsSettledAroundALoss"}
 	harshEndpoints  = test{"deliver/webhook", "TestOneBadRowHoldsUpNoOtherWithFullPagesAGatewayAndLostStates"}
 )
 
 var byHand = map[string]test{
+	"a backup of a collector's state is believed":        {"collect", "TestSeededRestoresCountNothingAgain"},
+	"a restored collector trusts ids that are forgotten": {"collect", "TestSeededRestoresCountNothingAgain"},
+	"a collector's pause goes unnoticed":                 {"collect", "TestACgroupThatEndsInAPauseIsNotChargedForIt"},
+	"a vanished pod is left to its lease":                {"collect", "TestAPodThatVanishesUnderARunningCollectorIsChargedToItsLastRenew"},
+	"numbers: other definitions pass for the right ones": {"format/generation", "TestMissedDefinitionsAreNamed"},
+
+	"amend: a recovered cell keeps those that it has lost":          {"biller", "TestAnAmendmentThatARecoveryLosesIsNotBilled"},
+	"amend: one is due in a window that is closed for some tenants": {"store/intake", "TestAnAmendmentIsDueAfterAllThatARecoveredCellMayHaveClosed"},
+
+	"lookback: a mark that is thinned out takes it along":     {"store/ledger", "TestRetentionKeepsEveryEntrysLookbackAndLittleMore"},
+	"lookback: a stream is sent no earlier definitions":       {"store/feed", "TestP3AStreamFromAnyCursorHasTheEventsThatWereNumbered"},
+	"lookback: a read begins at the first entry that is kept": {"store/feed", "TestP3AfterRetentionAReadBeginsWhereAllDefinitionsAreKeptOrHasExpired"},
+	"lookback: a search asks only a segment's own catalog":    {"store/feed", "TestP3ASearchFindsASandboxThatAnEarlierSegmentDefined"},
+	"lookback: a glossary forgets an open generation":         {"store/feed", "TestP3AfterRetentionAReadBeginsWhereAllDefinitionsAreKeptOrHasExpired"},
+	"lookback: a recovery keeps numbered blocks":              {"store/intake", "TestP1ANumberedEventIsSalvagedUnlessTheDamageHasItsDefinitions"},
+	"lookback: the archive drops it":                          {"archive", "TestTheArchiveKeepsTheDefinitionsThatARestoredCellNeeds"},
+	"lookback: a backlog does not end it":                     {"store/intake", "TestBug3821ALookbackCannotFillTheStore"},
+
 	"due: a transcript forgets the cutoff":         {"biller", "TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript"},
 	"due: a restored database forgets the setting": {"biller", "TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember"},
-	"cutoff: a joined run has late batches":        {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},
 
-	"pages: a successor inherits more than was read":          {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
-	"pages: a size is stored whole, and read with its factor": {"biller/billdb", "TestPagesGiveWhatJSONGives"},
-	"pages: two parts of a row share a page":                  {"biller/billdb", "TestPagesGiveWhatJSONGives"},
+	"transcript: a save drops what later events link to":           {"biller/transcript", "TestASavedBookKeepsOnlyTheFilesOfItsWindow"},
+	"transcript: a standby goes on from a leader that began later": {"biller/transcript", "TestAStandbyDoesNotGoOnFromALeaderThatBeganLaterInTheWindow"},
+	"pages: a successor inherits more than was read":               {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
+	"pages: a size is stored whole, and read with its factor":      {"biller/billdb", "TestPagesGiveWhatJSONGives"},
+	"pages: two parts of a row share a page":                       {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 
 	"due: a recovered cell's late events are lost": {"biller", "TestP7BillsAtTheCutoffAreTheSameAcrossRestartsRivalsAndRecoveries"},
+
+	"blackout: a silent clock is forgotten": missingClocks,
+	"blackout: a restart forgets a dispute": missingClocks,
+	"blackout: a peer's dispute is ignored": missingClocks,
+	"blackout: no replica is waited for":    missingClocks,
+	"blackout: two clocks are enough":       {"store/consensus", "TestBug3021NeitherTwoClocksNorAMinorityOfTheVotersStandForACell"},
+
+	"room: an adoption lands ahead of a return that cannot follow it": {"store/intake", "TestBug3861"},
+	"room: the cutoff goes on with no host":                           {"store/intake", "TestBug3860"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
 	"failover: a dead leader's last heartbeat counts": {"store/consensus", "TestALostLeadersLastMessagesAndWritesDelayNoElection"},
@@ -399,18 +491,12 @@ var byHand = map[string]test{
 	"standby: a partly swept file passes":          {"biller/billdb", "TestAStandbyNoticesAFileThatIsPartlySwept"},
 	"trail: a full disk stays full":                {"biller/core", "TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds"},
 
-	"volumes: a peer's file may be of other entries":  {"store/supply", "TestAFileOfOtherEntriesIsRefused"},
-	"volumes: a peer's packed segment is not decoded": {"store/supply", "TestAPackedSegmentIsCheckedWhateverItsReceiptSays"},
-	"volumes: a split segment's rest is not synced":   {"store/supply", "TestP3NoFaultChangesAnEntryAndOnePackerRemains"},
-	"volumes: a split segment loses its last entry":   {"store/supply", "TestP3NoFaultChangesAnEntryAndOnePackerRemains"},
-	"volumes: a stuck supplier is awaited for ever":   {"store/supply", "TestReplicasDoNotWaitForEverForAStuckSupplier"},
-	"volumes: a subject's usual terms change":         {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
-
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
 
-	"copies: the ledger forgets a fork":          {"agent/shipper", "TestBug2361ADamagedCopyOfAForkedRunStalls"},
-	"copies: a dropped original counts as gone":  {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},
-	"copies: an heir is not told of a departure": {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},
+	"down: a start forgets which boot a record is of": {"agent/journal", "TestBug3761AContainerBillsAsAMachineThatReboots"},
+	"copies: the ledger forgets a fork":               {"agent/shipper", "TestBug2361ADamagedCopyOfAForkedRunStalls"},
+	"copies: a dropped original counts as gone":       {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},
+	"copies: an heir is not told of a departure":      {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},
 
 	"drops: woken leader believes the silence":                    {"store/intake", "TestP11ALeaderThatMayBeDeafDropsNobody"},
 	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},
@@ -441,7 +527,6 @@ var byHand = map[string]test{
 	"ceiling trusts pages of a failed sync":                       {"agent/journal", "TestP5ACeilingWhoseSyncFailedSurvivesOnceItIsUsed"},
 	"grants: taken up from before the recovery":                   {"agent/journal", "TestP10AGrantThatARecoveryBringsBackStartsAfterWhatWasPublished"},
 	"grants: landed events need one again":                        {"agent/journal", "TestP10AnEventWhoseGrantWasReleasedLandsAgainAtItsTime"},
-	"levels: joined run spans an upgrade":                         {"store/feed", "TestAStreamGivesEachEventTheLevelAtWhichItLanded"},
 	"levels: old biller reads on":                                 {"store/feed", "TestAnOldBillersStreamEndsWhereTheLevelRises"},
 	"levels: page has an event that its reader does not know":     {"store/feed", "TestAPageThatStatesNoLevelEndsExactlyAtTheFirstEventThatNeedsOne"},
 	"two databases share a position":                              {"store/intake", "TestReadersThatShareANameKeepPositionsOfTheirOwn"},
@@ -452,5 +537,4 @@ var byHand = map[string]test{
 	"saturated replicas get no grace":                             {"store/consensus", "TestASaturatedMachineCausesNoElection"},
 	"stalled leader is waited for without end":                    {"store/consensus", "TestALeaderWhoseLoopStallsIsWaitedForButNotForEver"},
 	"hosts' connections do not order the campaigns":               {"store/consensus", "TestTheReplicaWithMostHostsTakesOverInOneQuickElection"},
-	"parcels are fetched one at a time":                           {"store/consensus", "TestACopyAt70msWaitsForFarFewerRoundTripsThanItHasParcels"},
 }

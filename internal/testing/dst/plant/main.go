@@ -57,8 +57,6 @@ func (b bug) simulate(flags ...string) ([]byte, error) {
 		suite = "TestBoots"
 	} else if strings.HasPrefix(b.name, "spares:") {
 		suite = "TestSpares"
-	} else if strings.HasPrefix(b.name, "volumes:") {
-		suite = "TestVolumes"
 	}
 	return test{"testing/dst", suite}.run(append(flags, "-failures=1")...)
 }
@@ -78,14 +76,20 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "rules:") {
 		t, ok = test{"biller/core", "TestP9TrackedBillsAreThoseOfTheNaiveRules"}, true
 	}
-	if strings.HasPrefix(b.name, "down:") {
+	if strings.HasPrefix(b.name, "down:") && !ok {
 		t, ok = test{"agent/journal", "TestP9OnlyTimeForWhichTheMachineWasUpIsCharged"}, true
+	}
+	if strings.HasPrefix(b.name, "lives:") {
+		t, ok = test{"biller/core", "TestBug67EndedLivesAreReadForTheEventsThatNeedThem"}, true
 	}
 	if strings.HasPrefix(b.name, "reboots:") {
 		t, ok = test{"biller/core", "TestP9BillsAcrossRebootsAreThoseOfTheNaiveRules"}, true
 	}
 	if strings.HasPrefix(b.name, "due:") && !ok {
 		t, ok = test{"biller/core", "TestBillsAtTheCutoffAreThoseOfTheNaiveRules"}, true
+	}
+	if strings.HasPrefix(b.name, "amend:") && !ok {
+		t, ok = test{"biller", "TestP7AmendmentsAreBilledOnceInTheWindowsInWhichTheyAreDue"}, true
 	}
 	if strings.HasPrefix(b.name, "usage:") && !ok {
 		t, ok = test{"biller/core", "TestUsageIsThatOfTheNaiveRules"}, true
@@ -105,8 +109,23 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "pages:") && !ok {
 		t, ok = test{"biller/billdb", "TestACommitVouchesForEveryPageThatItsSessionHasStored"}, true
 	}
+	if strings.HasPrefix(b.name, "sums:") && !ok {
+		t, ok = test{"biller/billdb", "TestSumsEqualWhatWasWritten"}, true
+	}
+	if strings.HasPrefix(b.name, "abridged:") {
+		t, ok = test{"biller/billing/fold", "TestAbridgedBatchesGiveTheSameEventsFromAnyLeg"}, true
+	}
+	if strings.HasPrefix(b.name, "transcript:") && !ok {
+		t, ok = test{"biller/core", "TestBillsAreTheSameWhenEachStartLoadsATranscript"}, true
+	}
 	if strings.HasPrefix(b.name, "parked:") {
 		t, ok = test{"sys/link", "TestParkedStreamsGiveEachMessageOnceAndInOrder"}, true
+	}
+	if strings.HasPrefix(b.name, "pods:") {
+		t, ok = test{"collect", "TestSeededPodsAreBilledForWhatRan"}, true
+	}
+	if strings.HasPrefix(b.name, "cgroups:") {
+		t, ok = test{"collect", "TestSeededCgroupsAreBilledForWhatRan"}, true
 	}
 	if strings.HasPrefix(b.name, "witness:") {
 		t, ok = test{"biller/witness", "TestSeededRestoresAreNoticedAndNothingElseIs"}, true

@@ -236,6 +236,12 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "POST /v1/names", fmt.Sprintf(`{"life":"%d","events":[]}`, life), 200)
 	c.call(replica, "POST /v1/databases", `{}`, 200)
 	c.call(replica, "POST /v1/databases", `{"database":{"owner":"no owner","id":"a","cells":[]}}`, 400)
+	c.call(replica, "POST /v1/amendments", `{"id":"c","tenant":"t","reason":"why","changes":[{"for_window_start":"2020-01-01T00:00:00Z","windows":1,"lines":[`+
+		`{"dimensions":{},"running_us":-1,"vcpu_milli_us":0,"memory_mib_us":0,"values":{},"sizes_us":{}}]}]}`, 200)
+	c.call(replica, "POST /v1/amendments", `{"id":"u","tenant":"t","reason":"why","undoes":"c"}`, 200)
+	c.call(replica, "POST /v1/amendments", `{"id":"c","tenant":"t","reason":"another"}`, 409)
+	c.call(replica, "GET /v1/amendments?after=1", "", 200)
+	c.call(replica, "GET /v1/amendments?after=-1", "", 400)
 	c.call(replica, "GET /v1/replicas", "", 200)
 	c.call(replica, "PUT /v1/readers/billing/dropped", "", 204)
 	c.call(replica, "DELETE /v1/cell/dropped", "", 204)
@@ -253,6 +259,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(agent, "GET /v1/status", "", 200)
 	c.call(agent, "PUT /v1/trackers/new", `{"running":[]}`, 200)
 	c.call(agent, "PUT /v1/trackers/old", `{}`, 409)
+	c.call(agent, "GET /v1/trackers/old?ran_at=2027-01-01T00:00:00Z", "", 200)
 
 	c.call(agent, "POST /v1/events", `{"type":"usage","tenant":"acme","values":{"tokens":7},"dimensions":{"region":"eu"}}`, 200)
 	biller, _ := startBiller(t, store, t.TempDir()+"/bills.db")

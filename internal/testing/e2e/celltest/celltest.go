@@ -20,8 +20,11 @@ const Name = "test"
 
 // Options may all be left out.
 type Options struct {
-	Window time.Duration // by default, a second
-	PKI    string        // holds a directory of certificates for each role, under the role's name
+	Window   time.Duration // by default, a second
+	PKI      string        // holds a directory of certificates for each role, under the role's name
+	MaxBytes int64         // of each replica
+	// Generation, if set, is how long hosts number their sandboxes in one generation.
+	Generation time.Duration
 }
 
 // Cell is three replicas on 127.0.0.1, with their disks in memory.
@@ -41,7 +44,8 @@ func Start(o Options) *Cell {
 	}
 	c := &Cell{}
 	for seed := range uint64(3) {
-		cfg := store.Config{Dir: "/s", Listen: testkit.FreeAddr("127.0.0.1"), Net: network(link.Replica), FS: memdisk.New(seed)}
+		cfg := store.Config{Dir: "/s", Listen: testkit.FreeAddr("127.0.0.1"), Net: network(link.Replica), FS: memdisk.New(seed), MaxBytes: o.MaxBytes}
+		cfg.RetainMin = 4 * o.Generation
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		running.Go(func() { testkit.OK(store.Run(ctx, cfg)) })

@@ -60,7 +60,7 @@ func TestARefusedRowIsKeptListedAndSentOnceTheReceiverTakesIt(t *testing.T) {
 		t.Errorf("a dry run beside the delivery should print only the refused row: %s", again)
 	}
 	l.mustFail("in use by another", d.command()...)
-	for _, path := range []string{"packaging/monitoring/alerts.yml", "docs/reference/metrics.md"} {
+	for _, path := range []string{"packaging/monitoring/alerts.yml", "docs/operating/monitoring.md"} {
 		for _, name := range regexp.MustCompile(`plimsoll_deliver_\w+`).FindAllString(string(testkit.Must(os.ReadFile("../../../../"+path))), -1) {
 			if name != "plimsoll_deliver_findings" { // a webhook has none; package service tests it
 				l.await("\n"+name+" ", metrics)

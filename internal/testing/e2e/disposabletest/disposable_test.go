@@ -4,6 +4,7 @@ package disposabletest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -85,9 +86,16 @@ func (m *machine) wantCode(want cell.Code, events []event.Event) {
 
 func (m *machine) wantStates(want ...cell.State) {
 	m.Helper()
-	testkit.Eventually(m, "the host's epochs", func() bool {
-		hosts, _ := m.client.Hosts(m.ctx) // an error shows as no epochs
-		return slices.EqualFunc(hosts, want, func(h cell.Host, s cell.State) bool { return h.State == s })
+	var last []cell.Host
+	testkit.Retry(m, func() error {
+		hosts, err := m.client.Hosts(m.ctx)
+		if err == nil {
+			last = hosts
+		}
+		if !slices.EqualFunc(hosts, want, func(h cell.Host, s cell.State) bool { return h.State == s }) {
+			return fmt.Errorf("the host's epochs are %+v, want %v; its status is %+v", last, want, m.Status())
+		}
+		return nil
 	})
 }
 
@@ -173,7 +181,9 @@ func TestP11AnUnconfirmedEventThatCannotBeReadIsOwedByNobodyAndItsIDIsForgotten(
 	testkit.Check(t, m.Close())
 	m.disk.FlipBitAt(segment, int64(end-2))
 
-	m.network.Set(false, 0)
+	// The old network stays cut. It still holds both events, and would deliver them undamaged.
+	defer m.network.Set(false, 0)
+	m.cfg.Net = testkit.Must(link.New(link.Options{}))
 	m.open()
 	m.wantStates(cell.StateRetired, cell.StateLive)
 	for range 2 {

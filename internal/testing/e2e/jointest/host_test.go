@@ -124,7 +124,7 @@ func (l *lab) awaitMetric(addr, caFile, serverName, pattern string) {
 func TestPrometheusCanScrapeWhatTheJoiningAlertsNeed(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, "20s")
-	for _, path := range []string{"packaging/monitoring/alerts.yml", "docs/reference/metrics.md"} {
+	for _, path := range []string{"packaging/monitoring/alerts.yml", "docs/operating/monitoring.md"} {
 		names := regexp.MustCompile(`plimsoll_signer_\w+`).FindAllString(l.read("../../../../"+path), -1)
 		if len(names) == 0 {
 			t.Errorf("%s names no metric of the signer", path)

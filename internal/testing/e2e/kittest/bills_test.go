@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +73,7 @@ type row struct {
 	Window    time.Time `json:"window_start"`
 	ForWindow time.Time `json:"for_window_start"`
 	usage
+	Reason, Sandbox, Detail string // of one that is unresolved
 }
 
 // closedRows returns a listing of the windows before a time, once those have closed.
@@ -120,7 +122,10 @@ func wantBilled(t *testing.T, binary, db string, worlds ...*world) {
 			t.Errorf("%q at %v is billed %+v, but ran %+v", key.tenant, time.Unix(key.start, 0).UTC(), got[key], want[key])
 		}
 	}
-	if unresolved := closedRows(t, binary, db, end, "--unresolved"); len(tenantsSeen) != len(tenants) || len(unresolved) > 0 {
+	unresolved := slices.DeleteFunc(closedRows(t, binary, db, end, "--unresolved"), func(r row) bool {
+		return r.Reason == "guessed" && r.Sandbox != "" && slices.ContainsFunc(worlds, func(w *world) bool { return w.mayBeGuessed == r.Sandbox })
+	})
+	if len(tenantsSeen) != len(tenants) || len(unresolved) > 0 {
 		t.Errorf("%d tenants are billed, and these rows are unresolved: %+v", len(tenantsSeen), unresolved)
 	}
 	t.Logf("%d changes, in %d rows with %d adjustments", changes, len(want), len(adjustments))

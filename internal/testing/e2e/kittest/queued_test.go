@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/upgradetest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -89,6 +91,26 @@ func (d *busyDaemon) during(happen func()) {
 	}
 }
 
+// interrupt kills the agent under load, starts it as a binary, and calls then. That takes about a second. If a busy machine
+// makes it last for over the skew, counted from the agent's last sign of life, the gateway's bare times are rightly marked.
+func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string, then func()) {
+	starts := func() int { return strings.Count(agent.Output(), "agent is listening") }
+	var lastSign time.Time
+	d.during(func() {
+		lastSign = time.Now().Add(-stamp.CeilingLead)
+		agent.Kill()
+	})
+	d.during(func() {
+		before := starts()
+		agent.Start(binary)
+		testkit.Eventually(d.t, "the agent to listen", func() bool { return starts() > before })
+		if time.Since(lastSign) > producer.DefaultMaxSkew {
+			d.mayBeGuessed = "gateway"
+		}
+		then()
+	})
+}
+
 // wantQueuedMetersBilledOnce follows the changelog's steps from release 0.5.0, with a daemon on that release's client and then on this one.
 func wantQueuedMetersBilledOnce(t *testing.T, released, present []string) {
 	r := upgradetest.Build(t)
@@ -109,17 +131,14 @@ func wantQueuedMetersBilledOnce(t *testing.T, released, present []string) {
 		l.Upgrade()
 	})
 
-	d.during(agent.Kill)
-	d.during(func() {
-		agent.Start(r.New)
+	d.interrupt(agent, r.New, func() {
 		testkit.Eventually(t, "the agent to turn the old client away", func() bool { return strings.Contains(agent.Output(), "waits in its queue") })
 	})
 	if log := d.process.log(); strings.Contains(log, "is refused") {
 		t.Errorf("the old client has dropped a change:\n%s", log)
 	}
 	d.restart(present, d.running())
-	d.during(agent.Kill)
-	d.during(func() { agent.Start(r.New) })
+	d.interrupt(agent, r.New, func() {})
 
 	for name := range d.last {
 		d.give(host.Change{Name: name, Step: host.End, At: time.Now()})

@@ -27,6 +27,8 @@ type world struct {
 	prefix  string // of its sandboxes' names
 	rounds  int    // so far
 	unnamed bool   // its meters have no ids or dimensions, as release 0.5.0 allows
+	// mayBeGuessed is a sandbox that has given bare times while its agent was down for over the skew, or is empty.
+	mayBeGuessed string
 }
 
 func newWorld(t *testing.T, seed uint64, command func(string) *exec.Cmd) *world {

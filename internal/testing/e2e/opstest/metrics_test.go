@@ -19,7 +19,7 @@ func TestAlertsAndDocsNameOnlyMetricsThatTheOtherServicesHave(t *testing.T) {
 	servedAt := map[string]string{"agent": agent, "log": agent, "biller": biller, "rescue": l.rescuer("true").metrics, "archive": l.freeAddr()}
 	l.archiver(l.inDirectory(), "--metrics-listen", servedAt["archive"])
 	name := regexp.MustCompile(`(plimsoll_(agent|log|biller|rescue|archive)_\w+)`)
-	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/operating/monitoring.md", "docs/reference/metrics.md"} {
+	for _, path := range []string{"packaging/monitoring/alerts.yml", "packaging/monitoring/dashboard.json", "docs/operating/monitoring.md"} {
 		found := name.FindAllStringSubmatch(readFile("../../../../"+path), -1)
 		if len(found) == 0 {
 			t.Errorf("%s names none", path)

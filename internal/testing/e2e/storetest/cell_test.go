@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/cli"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -51,6 +52,7 @@ func TestMain(m *testing.M) {
 // testCell has windows of a second.
 type testCell struct {
 	*testing.T
+	eventAt  func(host string, seq event.Seq) event.Event // what its load saves
 	net      *link.Net
 	ip       string // its own, so that no other test takes the port of a replica that is down
 	flags    []string

@@ -89,17 +89,10 @@ func TestP1AWholeCellRebootsUnaidedAndTwoNeedAVouch(t *testing.T) {
 	l.verify()
 }
 
-// spoil damages a file if it exists. If a segment has just been packed, it damages the packed file.
+// spoil damages a file if it exists.
 func (r *replica) spoil(path string, how int) {
 	if err := damageFile(path, how); !errors.Is(err, fs.ErrNotExist) {
 		r.check(err)
-	} else if filepath.Ext(path) == ".seg" {
-		firstIndex := path[:strings.LastIndex(path, "-")+1]
-		for _, packed := range r.segments() {
-			if strings.HasPrefix(packed, firstIndex) {
-				r.spoil(packed, how)
-			}
-		}
 	}
 }
 

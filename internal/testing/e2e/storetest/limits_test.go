@@ -110,7 +110,7 @@ func TestARestartDoesNotGrowWithTheLog(t *testing.T) {
 		c.check(errors.Join(err, p.WaitLanded(testkit.Context(c))))
 	}
 	c.check(p.Close())
-	// The last segment is read, and the scrub and the packer have begun.
+	// The last segment is read, and the scrub has begun.
 	if restart() > empty+100 && !underRaceDetector() {
 		t.Fail()
 	}

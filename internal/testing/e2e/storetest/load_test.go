@@ -28,7 +28,6 @@ type load struct {
 	*testCell
 	db        string
 	stopHosts func()
-	eventAt   func(host string, seq event.Seq) event.Event
 
 	mu        sync.Mutex
 	saved     map[event.Producer][]event.Time // by seq
@@ -43,7 +42,8 @@ func (c *testCell) startLoad() *load {
 }
 
 func (c *testCell) startLoadOf(eventAt func(host string, seq event.Seq) event.Event) *load {
-	l := &load{testCell: c, eventAt: eventAt, db: filepath.Join(c.TempDir(), "bills"), saved: map[event.Producer][]event.Time{}}
+	c.eventAt = eventAt
+	l := &load{testCell: c, db: filepath.Join(c.TempDir(), "bills"), saved: map[event.Producer][]event.Time{}}
 	hosts, client, addrs := make([]*producer.Producer, 3), c.reader(nil), c.addrs()
 	for i := range hosts {
 		p, err := producer.Open(producer.Config{Host: fmt.Sprint("h", i), Dir: c.TempDir(), Cell: "test", Replicas: addrs, Net: c.net})

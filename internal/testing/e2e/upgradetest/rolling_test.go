@@ -24,7 +24,7 @@ var (
 
 const usageEvent = `{"id":"usage","type":"usage","tenant":"acme","values":{"n":1}}`
 
-// TestP1ARollingUpgradeFromTheLastReleaseLosesNothing follows docs/operating/upgrading.md. With -v it prints the slowest close of each step.
+// TestP1ARollingUpgradeFromTheLastReleaseLosesNothing follows the steps in CHANGELOG.md. With -v it prints the slowest close of each step.
 func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	r := Build(t)
 	l := Found(t, r, r.Old, r.Old, r.Old)

@@ -222,16 +222,21 @@ func TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease(t *te
 }
 
 func TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne(t *testing.T) {
-	testkit.Check(t, upgradeWithUnconfirmedMeters(t, false))
+	if wrong, marked := upgradeWithUnconfirmedMeters(t, false); len(wrong)+len(marked) > 0 {
+		t.Errorf("the calls of %q are wrong, and %q are marked", wrong, marked)
+	}
 }
 
-func TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne(t *testing.T) {
-	testkit.KnownBug(t, 3647, upgradeWithUnconfirmedMeters(t, true))
+// What told the meters apart never landed, so a new journal gets the same from a true retry.
+func TestBug3647ANewJournalMarksAMeterThatItCannotTellFromAnEqualOne(t *testing.T) {
+	if wrong, marked := upgradeWithUnconfirmedMeters(t, true); !slices.Equal(wrong, marked) {
+		t.Errorf("the calls of %q are wrong, and %q are marked", wrong, marked)
+	}
 }
 
 // upgradeWithUnconfirmedMeters has workers record equal meters with no id in one microsecond. Release 0.5.0 confirms all but
-// the last, so the history has only that.
-func upgradeWithUnconfirmedMeters(t *testing.T, newJournal bool) (wrong error) {
+// the last, so the history has only that. It returns the sandboxes whose calls are wrong, and those with a mark.
+func upgradeWithUnconfirmedMeters(t *testing.T, newJournal bool) (wrong, marked []string) {
 	r := Build(t)
 	l := Found(t, r, r.Old)
 	h := l.StartHost(r.Old, "h")
@@ -281,8 +286,23 @@ func upgradeWithUnconfirmedMeters(t *testing.T, newJournal bool) (wrong error) {
 	testkit.Check(t, h.callTracker(l, http.MethodPost, "newer/changes", object{"seq": 1, "changes": []host.Change{last}}))
 	var got map[string]int64
 	testkit.Eventually(t, "all to land", func() bool { got = l.landedCalls(); return got["last"] >= 2 })
-	if !maps.Equal(got, want) {
-		return fmt.Errorf("these calls landed: %v, and not %v", got, want)
+	var events string
+	testkit.Retry(t, func() (err error) {
+		events, err = l.Try(l.New, l.AsOperator("read")...)
+		return err
+	})
+	if len(got) != len(want) {
+		t.Errorf("these calls landed: %v, and not %v", got, want)
 	}
-	return nil
+	for _, sandbox := range slices.Sorted(maps.Keys(want)) {
+		if got[sandbox] > want[sandbox] || got[sandbox] < want[sandbox]-1 { // only the unconfirmed call may be lost
+			t.Errorf("%d calls of %q landed as %d", want[sandbox], sandbox, got[sandbox])
+		} else if got[sandbox] < want[sandbox] {
+			wrong = append(wrong, sandbox)
+		}
+		if strings.Contains(events, `"guessed":true,"tenant":"t","sandbox":"`+sandbox+`"`) {
+			marked = append(marked, sandbox)
+		}
+	}
+	return wrong, marked
 }

@@ -35,6 +35,12 @@ type DueWindow struct {
 	Passed          []cell.Passed `json:",omitzero"`
 }
 
+// Enrolled says that a producer enrolled on a page with this cutoff. The windows that end by then may have been cut without it.
+type Enrolled struct {
+	Producer event.Producer
+	Cutoff   event.Time
+}
+
 // Cuts checks the cutoff in one cell's pages, from the first. It is safe for concurrent use.
 type Cuts struct {
 	violations *Violations
@@ -44,6 +50,7 @@ type Cuts struct {
 	cutoff, watermark event.Time                    // of the last page
 	uncut, cut        map[event.Time]*DueWindow     // by their starts
 	enrolledBy        map[event.Producer]event.Time // the cutoff of the page on which each enrolled
+	dropped           []Enrolled
 }
 
 // NewCuts returns a checker that reports to v.
@@ -67,8 +74,11 @@ func (s *Cuts) Page(page *Summary) {
 		}
 	}
 	for _, n := range page.notices {
-		if n.Kind == cell.NoticeEnrolled {
+		switch n.Kind {
+		case cell.NoticeEnrolled:
 			s.enrolledBy[n.Producer] = page.cutoff
+		case cell.NoticeDropped:
+			s.dropped = append(s.dropped, Enrolled{n.Producer, s.enrolledBy[n.Producer]})
 		}
 	}
 	for _, w := range page.onTime {
@@ -126,13 +136,14 @@ func (s *Cuts) checkNamed(late lateRun) {
 type Dues struct {
 	Windows map[event.Time]DueWindow // by their starts
 	Cutoff  event.Time               // the windows that end by then have been cut
+	Dropped []Enrolled               `json:",omitzero"` // when each dropped producer had enrolled
 }
 
 // Dues returns the windows that have a cut or due events.
 func (s *Cuts) Dues() Dues {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := Dues{Windows: map[event.Time]DueWindow{}, Cutoff: s.cutoff}
+	d := Dues{Windows: map[event.Time]DueWindow{}, Cutoff: s.cutoff, Dropped: slices.Clone(s.dropped)}
 	for _, windows := range []map[event.Time]*DueWindow{s.cut, s.uncut} {
 		for start, w := range windows {
 			d.Windows[start] = *w

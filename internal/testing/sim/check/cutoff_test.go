@@ -111,7 +111,7 @@ func TestP11ABillAtTheCutoffListsADropOrPassesItsHost(t *testing.T) {
 	unnamed.Passed, complete.CompleteThrough = nil, second(2)
 	for i, m := range []Marker{passed, unnamed, complete} {
 		var v Violations
-		if CompareDropsAtCutoff(&v, window, m, []cell.Drop{drop}); len(v.List()) != min(i, 1) {
+		if CompareDropsAtCutoff(&v, window, m, []cell.Drop{drop}, nil); len(v.List()) != min(i, 1) {
 			t.Errorf("%+v: %v", m, v.List())
 		}
 	}

@@ -32,10 +32,11 @@ func CompareDrops(v *Violations, where string, window Listing, noticed []cell.Dr
 }
 
 // CompareDropsAtCutoff is CompareDrops for a bill that closed at the cutoff. If the drop came later, the window must name
-// the host as passed instead, and must not be complete beyond the host's bound.
-func CompareDropsAtCutoff(v *Violations, window Listing, m Marker, noticed []cell.Drop) {
+// the host as passed instead, and must not be complete beyond the host's bound. An epoch that enrolled after the window's cut
+// cannot be named, though its bound begins at the watermark.
+func CompareDropsAtCutoff(v *Violations, window Listing, m Marker, noticed []cell.Drop, enrolledBy map[event.Producer]event.Time) {
 	CompareDrops(v, "bill", window, slices.DeleteFunc(slices.Clone(noticed), func(d cell.Drop) bool {
 		passed := m.PassedOmitted > 0 || slices.ContainsFunc(m.Passed, func(p cell.Passed) bool { return p.Producer == d.Producer })
-		return passed && m.CompleteThrough <= d.From && !slices.Contains(window.Drops, d)
+		return (passed || enrolledBy[d.Producer] >= window.End) && m.CompleteThrough <= d.From && !slices.Contains(window.Drops, d)
 	}))
 }

@@ -37,3 +37,28 @@ func TestP11PlantedFaultsOfADropAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestBug4361OnlyAnEpochThatEnrolledAfterACutNeedNotBeNamedInIt(t *testing.T) {
+	const start = event.Time(1_800_000_000_000_000)
+	who, end := event.Producer{Host: "h", Epoch: 2}, start.Add(time.Second)
+	drop := cell.Drop{Producer: who, From: start + 1, To: end.Add(time.Hour)}
+	for name, c := range map[string]struct {
+		enrolledBy, completeThrough event.Time
+		violations                  int
+	}{
+		"it enrolled after the cut":      {end, start, 0},
+		"it enrolled before the cut":     {end - 1, start, 1},
+		"the window claims to be proven": {end, end, 1},
+	} {
+		var v Violations
+		cuts := NewCuts(new(Violations), time.Second)
+		cuts.Page(&Summary{notices: []cell.Notice{{Kind: cell.NoticeEnrolled, Producer: who}}, cutoff: c.enrolledBy})
+		cuts.Page(&Summary{notices: []cell.Notice{{Kind: cell.NoticeDropped, Producer: who, Drop: &drop}}, cutoff: drop.To})
+		dropped := cuts.Dues().Dropped[0]
+		marker := Marker{Start: start, End: end, CompleteThrough: c.completeThrough}
+		CompareDropsAtCutoff(&v, Listing{Start: start, End: end}, marker, []cell.Drop{drop}, map[event.Producer]event.Time{dropped.Producer: dropped.Cutoff})
+		if len(v.List()) != c.violations {
+			t.Errorf("%s: %v", name, v.List())
+		}
+	}
+}

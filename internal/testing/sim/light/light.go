@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
@@ -43,6 +44,8 @@ type Host struct {
 	encoded  event.Seq // the last event in a batch
 	sum      event.Sum // after that event
 	landed   event.Seq
+
+	numbering shipper.Numbering
 }
 
 // Open starts a host. It uses the config's Host, Replicas, Net, Clock, Ack and OnLanded.

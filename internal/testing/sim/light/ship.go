@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// patience is for a handshake and a welcome, when a whole cell calls at once.
-	patience   = 3 * time.Second
+	// patience is for a welcome. It is as long as a dial may take, since hanging up on a crowded leader only adds a handshake.
+	patience   = 10 * time.Second
 	retryEvery = 100 * time.Millisecond
 )
 
@@ -60,9 +60,7 @@ func (h *Host) ship(ctx context.Context) error {
 
 // converse runs one connection. It returns the leader, if the replica named another.
 func (h *Host) converse(ctx context.Context, addr string) (leader string, err error) {
-	dialing, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	conn, err := h.cfg.Net.Ranked(link.HostRank).Dial(dialing, addr, wire.ShipService)
+	conn, err := h.cfg.Net.Ranked(link.HostRank).Dial(ctx, addr, wire.ShipService)
 	if err != nil {
 		return "", err
 	}
@@ -103,6 +101,9 @@ func (h *Host) hello() *wire.Up {
 }
 
 func (h *Host) hear(s *session, down *wire.Down) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.numbering.Hear(down)
 	switch r := down.Refusal; {
 	case r == nil:
 	case r.Kind == wire.RefusalKind_REFUSAL_DENIED, r.Kind == wire.RefusalKind_REFUSAL_BAD_BATCH:
@@ -110,8 +111,6 @@ func (h *Host) hear(s *session, down *wire.Down) error {
 	default:
 		return errors.New(r.Message)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	s.pace, s.stride = time.Duration(down.PaceMs)*time.Millisecond, time.Duration(down.StrideMs)*time.Millisecond
 	s.rest = time.Duration(down.RestMs) * time.Millisecond
 	if down.Hosts > 0 {
@@ -194,7 +193,11 @@ func (h *Host) due(s *session) (ups []*wire.Up) {
 	}
 	for _, batch := range h.unlanded {
 		if lastOf(batch) > s.sent {
-			ups = append(ups, &wire.Up{Batch: batch, Seen: s.seen})
+			numbered := &wire.Batch{FirstSeq: batch.FirstSeq, Count: batch.Count, SumBefore: batch.SumBefore, Sum: batch.Sum, Block: batch.Block, Bound: batch.Bound}
+			if err := h.numbering.Number(numbered, nil, event.Unset, h.cfg.Clock.Now().Boot); err != nil {
+				h.failure = err
+			}
+			ups = append(ups, &wire.Up{Batch: numbered, Seen: s.seen})
 		}
 	}
 	if len(ups) == 0 || event.Time(ups[len(ups)-1].Batch.Bound) < h.bound().Add(-shipper.LiveEvery) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
@@ -80,6 +81,7 @@ func verifyLeaving(v *check.Violations, w *workload.Workload, h workload.Host, l
 func verifyListings(v *check.Violations, w *workload.Workload, all *Record) {
 	for _, b := range all.Billers {
 		var noticed []cell.Drop
+		enrolledBy := map[event.Producer]event.Time{}
 		for _, c := range all.Cells {
 			if c.Cell%w.Billers != b.Biller {
 				continue
@@ -87,12 +89,17 @@ func verifyListings(v *check.Violations, w *workload.Workload, all *Record) {
 			for _, landed := range c.Hosts {
 				noticed = append(noticed, landed.Drops...)
 			}
+			if c.Dues != nil {
+				for _, e := range c.Dues.Dropped {
+					enrolledBy[e.Producer] = e.Cutoff
+				}
+			}
 		}
 		for i, listing := range b.Listings {
 			if b.Dues == nil {
 				check.CompareDrops(v, "bill", listing, noticed)
 			} else {
-				check.CompareDropsAtCutoff(v, listing, b.Dues.Markers[i], noticed)
+				check.CompareDropsAtCutoff(v, listing, b.Dues.Markers[i], noticed, enrolledBy)
 			}
 		}
 	}

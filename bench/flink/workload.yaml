@@ -1,0 +1,21 @@
+# A quarter of big-bill, with no holds, for one machine of 32 cores.
+name: flink
+seed: 24
+cells: 2
+hosts: 500
+duration: 91s
+window: 30s
+rate: 250000
+tenants: 250000
+sandboxes_per_host: 5000
+biller_gib: 8
+lifetime: 17m
+ids: uuid
+labels: 3
+dimensions: 2
+sizes: 1
+usage: 0.2
+batch: 250ms
+host_zipf: 0.4
+tenant_zipf: 1.0
+clock_skew: 200ms

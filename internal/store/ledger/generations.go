@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
+)
+
+// Every replica follows the generation in which each producer numbers its sandboxes, so that a host can go on with it under
+// a new leader. None of this is in a checkpoint, and replicas may differ in it: one that has restarted knows only the generations that
+// began since its checkpoint. If that replica comes to lead, the other hosts begin new ones.
+//
+// Readers need a generation's definitions from its first block on, so the leader ends old generations. Each entry's Lookback reaches
+// to the oldest that is still open. Every replica then ends those before it, and so no later leader can go on with one.
+
+// generations lists the entries in which the open generations began.
+type generations struct {
+	beginnings []beginning // in order
+	ended      int         // how many earlier beginnings have been removed
+	beginsNow  bool        // one begins in the entry that has yet to be closed
+}
+
+type beginning struct {
+	index uint64
+	clock event.Time
+}
+
+// numbering is the generation of a producer's last numbered block.
+type numbering struct {
+	state     generation.State
+	beginning int // its place among all of the ledger's, with those that have ended
+}
+
+// Generation returns the state that the next numbered block of p must continue, unless it begins a generation.
+func (l *Ledger) Generation(p *Producer) generation.State {
+	if p.numbering.beginning < l.generations.ended {
+		return generation.State{}
+	}
+	return p.numbering.state
+}
+
+// EndGenerations ends those that began before a time by the cell clock. Only a leader calls it, and before an entry's first step.
+func (l *Ledger) EndGenerations(before event.Time) {
+	l.generations.endWhile(func(b beginning) bool { return b.clock < before })
+}
+
+func (g *generations) endWhile(ends func(beginning) bool) {
+	for len(g.beginnings) > 0 && ends(g.beginnings[0]) {
+		g.beginnings, g.ended = g.beginnings[1:], g.ended+1
+	}
+}
+
+func (g *generations) follow(p *Producer, b *entry.Landing) {
+	h, err := generation.HeadOf(b.Block)
+	if err != nil {
+		return
+	}
+	if p.numbering.state.Follow(&h); generation.Begins(b.Block) {
+		p.numbering.beginning, g.beginsNow = g.ended+len(g.beginnings), true
+	}
+}
+
+// close ends an entry, and returns its Lookback.
+func (g *generations) close(index uint64, clock event.Time) (lookback uint64) {
+	if g.beginsNow {
+		g.beginnings, g.beginsNow = append(g.beginnings, beginning{index, clock}), false
+	}
+	if len(g.beginnings) == 0 {
+		return 0
+	}
+	return index - g.beginnings[0].index
+}

@@ -1,0 +1,60 @@
+package dst
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/generation"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// generations follows the numbered blocks of a committed log. It forgets no definition, so that it can judge each entry's lookback.
+type generations struct {
+	open map[event.Producer]openGeneration
+	// definedFrom is the latest entry from which some lookback has said that a reader may begin.
+	definedFrom uint64
+}
+
+type openGeneration struct {
+	table *generation.Table
+	began uint64
+}
+
+// expand gives an entry ordinary blocks in the place of its numbered ones. That verifies their journals' checksums.
+func (h *history) expand(index uint64, e *wire.Entry) {
+	g := &h.generations
+	if g.open == nil {
+		g.open = map[event.Producer]openGeneration{}
+	}
+	if index-e.Lookback < g.definedFrom {
+		fail("lookback", "entry %d looks back to entry %d, and an earlier one only to entry %d", index, index-e.Lookback, g.definedFrom)
+	}
+	g.definedFrom = index - e.Lookback
+	for _, b := range e.Batches {
+		if !generation.Is(b.Block) {
+			continue
+		}
+		p := event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}
+		open := g.open[p]
+		if generation.Begins(b.Block) {
+			open.began = index
+			h.check.reached["numbered block that begins a generation"]++
+		} else {
+			h.check.reached["numbered block that continues a generation"]++
+		}
+		if open.began < g.definedFrom {
+			fail("lookback", "entry %d has a block of %v whose generation began at entry %d, and looks back to entry %d", index, p, open.began, g.definedFrom)
+		}
+		var err error
+		if open.table, err = open.table.After(b.Block); err == nil {
+			l := entry.Landing{Host: []byte(b.Host), Epoch: p.Epoch, FirstSeq: event.Seq(b.FirstSeq), Count: b.Count, Block: b.Block, Table: open.table}
+			b.Block, err = l.Plain()
+		}
+		if err != nil {
+			fail("numbering", "entry %d has a block of %v that no reader can read: %v", index, p, err)
+		}
+		g.open[p] = open
+	}
+}
+
+// misnumbered takes a fault that a host has caught before sending its block. No bill is wrong, but the shipped encoder must have none.
+func misnumbered(err error) { fail("misnumbered", "the host caught this before it was sent: %v", err) }
