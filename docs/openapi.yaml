@@ -281,19 +281,6 @@ paths:
     parameters: &trackerToken
       - {name: token, in: path, required: true, schema: {type: string, pattern: "^[!-~]{1,128}$"}, description: "Random, and made once by each daemon process."}
       - {name: name, in: query, schema: {type: string, maxLength: 64}, description: "Lets trackers share the agent. Each name has its own sandboxes."}
-    get:
-      tags: [agent]
-      operationId: showTracker
-      summary: Ask whether this tracker is the last of its name that was started on this journal.
-      parameters:
-        - {name: ran_at, in: query, required: true, schema: {type: string, format: date-time}, description: "When the tracker's daemon last saved its state. The answer is no if the journal has been restored or copied since."}
-      responses:
-        "200":
-          description: The answer outlasts the agent's restarts.
-          content:
-            application/json:
-              schema: {type: object, required: [latest], properties: {latest: {type: boolean}}}
-        default: {$ref: "#/components/responses/Error"}
     put:
       tags: [agent]
       operationId: startTracker
@@ -1235,7 +1222,6 @@ components:
         meters: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/MachineLabels"}
         id: {type: string, maxLength: 128, description: "Unique among all the changes that the sandbox's name ever has. A change with `meters` needs it, and `dimensions`."}
-        id_since: {type: string, format: date-time, description: "Another change, of any time from here on, may have had the `id`. This one gets `id_conflict` unless the journal has every id since then, and the `id` is not among them."}
         uptime:
           type: object
           description: The kernel's boot id and boot-time clock, read together with `at`.

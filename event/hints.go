@@ -25,8 +25,6 @@ type Hints struct {
 	Former []FormerID
 	// MustRepeat refuses the event unless it is a duplicate.
 	MustRepeat bool
-	// IDSince says that another event, of any time from here on, may have had the id. The event is refused if such an id may be forgotten.
-	IDSince Time
 	// MustBeLast is for a take or stop that has an id made of its step and time. If a stop or take of the same time has undone
 	// the event with that id, this one may well be new. It is then saved if that id is a former one, and otherwise refused.
 	MustBeLast bool

@@ -9,7 +9,7 @@ root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 chmod 755 "$root"
 
-CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/larchpoint/plimsoll/internal/sys/release.version=$version" -o "$root/usr/bin/" ./cmd/plimsoll{,-collect}
+CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/larchpoint/plimsoll/internal/sys/release.version=$version" -o "$root/usr/bin/plimsoll" ./cmd/plimsoll
 install -Dm644 -t "$root/lib/systemd/system" packaging/systemd/*.service
 install -Dm644 -t "$root/lib/systemd/system/plimsoll-.service.d" packaging/systemd/hardening.conf
 install -Dm644 -t "$root/lib/systemd/system/plimsoll-rescue.service.d" packaging/systemd/plimsoll-rescue.service.d/*

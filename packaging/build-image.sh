@@ -32,7 +32,7 @@ index() {
 build() {
 	local platform="\"architecture\": \"$1\", \"os\": \"linux\"" layer config manifest
 	CGO_ENABLED=0 GOOS=linux GOARCH=$1 go build -trimpath \
-		-ldflags "-s -X github.com/larchpoint/plimsoll/internal/sys/release.version=$version" -o "$root/usr/bin/" ./cmd/plimsoll{,-collect}
+		-ldflags "-s -X github.com/larchpoint/plimsoll/internal/sys/release.version=$version" -o "$root/usr/bin/plimsoll" ./cmd/plimsoll
 	tar -C "$root" --sort=name --mtime=@0 --owner=0 --group=0 --numeric-owner -cf "$work/layer.tar" etc tmp usr var
 	layer=$(gzip -n <"$work/layer.tar" | blob layer.v1.tar+gzip)
 	config=$(

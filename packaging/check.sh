@@ -50,7 +50,7 @@ cp /lib/systemd/system/*.target root/lib/systemd/system/
 root/usr/bin/plimsoll certs ca --ca-dir signer-ca
 root/usr/bin/plimsoll certs signer --ca-dir signer-ca --out root/etc/plimsoll/tls/signer
 sed -i 's|: /etc|: root/etc|' root/etc/plimsoll/signer.yaml
-for role in signer agent store tally rescue archive deliver collect; do
+for role in signer agent store tally rescue archive deliver; do
 	unit=plimsoll-$role.service
 	# An unknown key is only a warning, so any output counts as a failure.
 	if ! said=$(systemd-analyze verify --root=root --man=no --recursive-errors=no "$unit" 2>&1) || [ -n "$said" ]; then
@@ -62,7 +62,7 @@ for role in signer agent store tally rescue archive deliver collect; do
 	read -ra words < <(sed -n 's|^ExecStart=||; T; s|/[ue]|root&|; s| /| root/|; p' "root/lib/systemd/system/$unit")
 	to=file:///var/lib/plimsoll/archive
 	if [ "$role" = deliver ]; then to=kafka://127.0.0.1:9092/bills; fi # the check connects to nothing
-	PLIMSOLL_PATH='/sys/fs/cgroup/{tenant}/{sandbox}' PLIMSOLL_HOST=host-0001 PLIMSOLL_TO=$to PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
+	PLIMSOLL_HOST=host-0001 PLIMSOLL_TO=$to PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
 done
 agent_unit=root/lib/systemd/system/plimsoll-agent.service
 grep -q '^After=.*time-sync.target' "$agent_unit" || fail "the agent would start before the clock is set"

@@ -97,12 +97,7 @@ func (c *Client) callSince05(ctx context.Context, method, path string, body []by
 	return errors.New("the agent is older than release 0.5.0: upgrade it to 0.5.0 first")
 }
 
-// Call makes any one request. The reply may be nil.
-func (c *Client) Call(ctx context.Context, method, path string, body []byte, reply any) error {
-	return c.call(ctx, method, path, body, nil, reply)
-}
-
-// call is Call with headers.
+// call makes one request. The reply may be nil.
 func (c *Client) call(ctx context.Context, method, path string, body []byte, header http.Header, reply any) error {
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.url, eventsPath)+path, bytes.NewReader(body))
 	if err != nil {

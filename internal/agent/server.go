@@ -102,7 +102,6 @@ func (s *server) routes() *http.ServeMux {
 	mux.HandleFunc("GET /v1/grants", s.writer(s.listGrants))
 	mux.HandleFunc("GET /v1/sandboxes", s.writer(s.listSandboxes))
 	mux.HandleFunc("DELETE /v1/holds/{hold}", s.writer(s.release))
-	mux.HandleFunc("GET /v1/trackers/{token}", s.writer(s.showTracker))
 	mux.HandleFunc("PUT /v1/trackers/{token}", s.trackerHandler((*hosted.Service).Start))
 	mux.HandleFunc("POST /v1/trackers/{token}/changes", s.trackerHandler((*hosted.Service).Changes))
 	mux.HandleFunc("POST /v1/trackers/{token}/alive", s.trackerHandler((*hosted.Service).Alive))

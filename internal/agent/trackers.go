@@ -99,18 +99,6 @@ func admitTracker(status host.Status, name string, rejoins bool) error {
 	return nil
 }
 
-func (s *server) showTracker(w http.ResponseWriter, r *http.Request) error {
-	ranAt, err := event.ParseTime(r.URL.Query().Get("ran_at"))
-	if err != nil {
-		return cell.Errorf(cell.Invalid, `"ran_at": %v`, err)
-	}
-	service, err := s.trackers.named(r.URL.Query().Get("name"))
-	if err == nil {
-		httpapi.Reply(w, service.Standing(r.PathValue("token"), ranAt))
-	}
-	return err
-}
-
 // trackerHandler gives serve a request whose token may be used, with its whole body.
 func (s *server) trackerHandler(serve func(*hosted.Service, context.Context, hosted.Request) (hosted.Reply, error)) http.HandlerFunc {
 	return s.writer(func(w http.ResponseWriter, r *http.Request) error {

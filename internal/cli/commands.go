@@ -7,7 +7,6 @@ type commands struct {
 	Up   upCmd   `cmd:"" group:"Try it" help:"Run three replicas, an agent and the biller on this machine, until interrupted."`
 
 	Agent   agentCmd        `cmd:"" group:"Services" help:"Run a host's journal and shipper."`
-	Collect collectCmd      `cmd:"" group:"Services" help:"Meter pods or cgroups through the agent. See 'collect kubernetes --help' and 'collect cgroup --help'."`
 	Store   storeCmd        `cmd:"" group:"Services" help:"Run one replica of a cell."`
 	Tally   tallyCmd        `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
 	Rescue  rescueCmd       `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`

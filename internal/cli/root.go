@@ -78,26 +78,22 @@ type globalFlags struct {
 
 // Main runs one command and returns the exit status.
 func Main(ctx context.Context, args []string, in io.Reader, out, errs io.Writer) int {
-	if len(args) > 1 && args[0] == "collect" && !strings.HasPrefix(args[1], "-") {
-		fmt.Fprintln(errs, "plimsoll:", becomeCollector(args[1:]))
-		return 1
-	}
 	return run(ctx, new(commands), args, in, out, errs)
 }
 
-// run is Main for any struct of commands. The options win over its own.
-func run(ctx context.Context, grammar any, args []string, in io.Reader, out, errs io.Writer, options ...kong.Option) int {
+// run is Main for any struct of commands.
+func run(ctx context.Context, grammar any, args []string, in io.Reader, out, errs io.Writer) int {
 	var global globalFlags
 	var given settings
 	finished := false // help or the version was printed
-	parser := kong.Must(grammar, append([]kong.Option{
+	parser := kong.Must(grammar,
 		kong.Name("plimsoll"),
 		kong.Description("Ships usage events from hosts to billing, exactly once and in order, and proves when an hour is complete."),
 		kong.Embed(&global), kong.Resolvers(&given), kong.ValueFormatter(helpWithVariable),
 		durationMapper, timeMapper,
 		kong.Vars{"version": "plimsoll " + release.Version()}, kong.Writers(out, errs),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Exit(func(int) { finished = true }),
-	}, options...)...)
+	)
 	if len(args) == 0 {
 		parser.Stdout = errs
 		_, _ = parser.Parse([]string{"--help"}) // fails, as there is no command

@@ -394,15 +394,6 @@ groups:
         annotations:
           summary: The delivery on {{ $labels.instance }} has {{ $value }} findings of the kind {{ $labels.kind }}.
           action: Run `plimsoll deliver list` before that period is invoiced.
-  - name: plimsoll-collect
-    rules:
-      - alert: PlimsollUsageUnbilled
-        expr: increase(plimsoll_collect_unbilled_total[1h]) > 0 or plimsoll_collect_unbilled > 0 or increase(plimsoll_collect_refused_total[1h]) > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The collector on {{ $labels.instance }} has found pods or cgroups that it cannot bill.
-          action: Read its log, which names each with the cause.
   - name: plimsoll-process
     rules:
       - alert: PlimsollLogLinesDropped

@@ -557,32 +557,3 @@ tests:
             exp_annotations:
               summary: The TLS directory of b does not load, so a revocation or renewal is not in force.
               action: Its /readyz names the file. Copy that again, and let the service's user read it.
-  # a has a pod that stays unbilled, b had one for a moment, c had a change refused, and d had both long ago.
-  - interval: 1m
-    input_series:
-      - {series: 'plimsoll_collect_unbilled{instance="a"}', values: "1x90"}
-      - {series: 'plimsoll_collect_unbilled_total{instance="a"}', values: "1x90"}
-      - {series: 'plimsoll_collect_unbilled{instance="b"}', values: "0x90"}
-      - {series: 'plimsoll_collect_unbilled_total{instance="b"}', values: "0x59 1x30"}
-      - {series: 'plimsoll_collect_refused_total{instance="c"}', values: "0x59 1x30"}
-      - {series: 'plimsoll_collect_unbilled{instance="d"}', values: "0 1 0x88"}
-      - {series: 'plimsoll_collect_unbilled_total{instance="d"}', values: "0 1x89"}
-      - {series: 'plimsoll_collect_refused_total{instance="d"}', values: "0 1x89"}
-    alert_rule_test:
-      - eval_time: 4m
-        alertname: PlimsollUsageUnbilled
-      - eval_time: 70m
-        alertname: PlimsollUsageUnbilled
-        exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations:
-              summary: The collector on a has found pods or cgroups that it cannot bill.
-              action: Read its log, which names each with the cause.
-          - exp_labels: {instance: b, severity: warning}
-            exp_annotations:
-              summary: The collector on b has found pods or cgroups that it cannot bill.
-              action: Read its log, which names each with the cause.
-          - exp_labels: {instance: c, severity: warning}
-            exp_annotations:
-              summary: The collector on c has found pods or cgroups that it cannot bill.
-              action: Read its log, which names each with the cause.

@@ -28,7 +28,7 @@ var (
 
 var (
 	nameFields   = []string{"tenant", "sandbox"}
-	changeFields = []string{"tenant", "sandbox", "step", "at", "id", "id_since", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced", "waited_ms"}
+	changeFields = []string{"tenant", "sandbox", "step", "at", "id", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced", "waited_ms"}
 	uptimeFields = []string{"boot_id", "elapsed_ns"}
 )
 
@@ -239,8 +239,6 @@ func (d *trackerDecoder) changeField(c *tracker.Change, field string) (err error
 		c.At, err = d.time(field)
 	case "id":
 		c.ID, err = d.ownText(field)
-	case "id_since":
-		c.IDSince, err = d.time(field)
 	case "vcpu_milli":
 		c.VCPUMilli, err = d.wholeNumber(field)
 	case "memory_mib":

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -104,21 +103,6 @@ func (s *Service) Status() Status {
 		status.Problem = problem.Error()
 	}
 	return status
-}
-
-// Standing is the reply to GET /v1/trackers/{token}.
-type Standing struct {
-	// Latest says that the tracker has been started on this journal, and none of its name since.
-	Latest bool `json:"latest"`
-}
-
-// Standing cannot vouch for a tracker if the journal has been a copy since a time at which it ran, as the original may have started others.
-// It does not wait for a request that is under way.
-func (s *Service) Standing(token string, ranAt event.Time) Standing {
-	original := s.Journal.Running().CopyUntil <= ranAt
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return Standing{Latest: original && s.Tokens.Of(token) == tokens.Present}
 }
 
 // Check returns the refusal that a request with this token gets whatever its body has, or nil. starts says that the request is a PUT.

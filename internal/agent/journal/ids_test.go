@@ -194,33 +194,6 @@ func idsOverADay(t *testing.T, perCrash int, crash func(*memdisk.FS)) {
 	r.refuses(cell.Invalid, events[0])
 }
 
-func TestP1AnIDThatMayBeForgottenIsRefusedIfItsCallerAsks(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	r := newRig(t, 1)
-	dated := func(id string, since event.Time) event.Event {
-		e := withIDs(id, renews(1))[0]
-		e.Time, e.Hints = r.now.Wall, &event.Hints{IDSince: since}
-		return e
-	}
-	began := r.now.Wall
-	r.save(dated("old", event.Unset))
-	r.pass(time.Hour)
-	r.refuses(cell.IDConflict, dated("old", began))
-	r.save(dated("new", began))
-
-	r.flood("a", 42)
-	r.pass(DefaultMaxLate + time.Hour)
-	r.must(r.Trim(r.now))
-	r.refuses(cell.IDConflict, dated("old", began))
-	r.refuses(cell.IDConflict, dated("unused", began))
-	recent := dated("unused", r.now.Wall.Add(-DefaultMaxLate))
-	if r.save(recent)[0].Duplicate || !r.save(recent)[0].Duplicate {
-		t.Error("an event that needs only the ids that are left is not saved once")
-	}
-	r.save(dated("old", event.Unset)) // which shows that the id had gone
-}
-
 func TestP1AnIDIsRememberedFromItsOwnTimeIfThatIsLater(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()

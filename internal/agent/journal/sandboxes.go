@@ -56,8 +56,6 @@ type Running struct {
 	Unclaimed bool `json:"-"`
 	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.
 	Recalled bool `json:"-"`
-	// CopyUntil is how long the journal has shared an epoch with its original, which may have saved other events. It is MaxTime while it does.
-	CopyUntil event.Time `json:"-"`
 	// LastSaved has the Epoch and Seq of the journal's last event, so a caller can tell its own later appends from older ones.
 	LastSaved dedupe.Saved `json:"-"`
 	// Source identifies the open journal within its process, so that a tracker can tell when it takes over from another.
@@ -70,7 +68,7 @@ func (j *Journal) Running() Running {
 	for i := range list {
 		list[i].EndedIn = event.Unset // which means nothing outside the journal
 	}
-	return Running{Sandboxes: list, LastAlive: j.LastAlive(), Incomplete: j.sandboxes.Incomplete(), Unclaimed: j.HasUnclaimed(), CopyUntil: j.copyUntil()}
+	return Running{Sandboxes: list, LastAlive: j.LastAlive(), Incomplete: j.sandboxes.Incomplete(), Unclaimed: j.HasUnclaimed()}
 }
 
 // ForDaemon returns the list for a caller that is no tracker, and so needs the unclaimed sandboxes too.
@@ -98,13 +96,8 @@ func (j *Journal) MayHaveOriginal() bool {
 }
 
 // wasCopyAfter reports whether the journal has shared an epoch with its original since a time.
-func (j *Journal) wasCopyAfter(t event.Time) bool { return j.copyUntil() > t }
-
-func (j *Journal) copyUntil() event.Time {
-	if j.state.Enrolment.Shared != nil {
-		return event.MaxTime
-	}
-	return j.state.CopyUntil
+func (j *Journal) wasCopyAfter(t event.Time) bool {
+	return j.state.Enrolment.Shared != nil || j.state.CopyUntil > t
 }
 
 // isUnsureOfOutage reports whether an event has a Down that may cut time which ran, or that cannot be sent. Only a take says

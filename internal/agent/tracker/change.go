@@ -65,9 +65,6 @@ type Change struct {
 	// ID names the change among all the changes that its sandbox's name ever has. A change with Meters needs one.
 	// A change with no ID is named by its Step and At.
 	ID string `json:"id,omitzero"`
-	// IDSince is optional. It says that another change, of any time from here on, may have had the ID, as when a daemon's state
-	// may be from a backup. This one is then refused unless the journal has every id since then, and ID is not among them.
-	IDSince time.Time `json:"id_since,omitzero"`
 	// Uptime is optional. Read together with At, it lets a journal date the change although the wall clock was wrong.
 	Uptime event.Uptime `json:"uptime,omitzero"`
 	// UptimeDeduced is for client libraries. It says that Uptime was worked out from At, so another clock may have given At.
@@ -107,8 +104,6 @@ func (c *Change) CheckKept() error {
 		return c.refusal(cell.Invalid, `"at" is required: a change needs the time at which it happened`)
 	case !event.TimeOf(c.At).Valid():
 		return c.refusal(cell.Invalid, `"at" must be after 1970-01-01T00:00:00Z and before the year 10000`)
-	case !c.IDSince.IsZero() && (c.ID == "" || !event.TimeOf(c.IDSince).Valid() || c.IDSince.After(c.At)):
-		return c.refusal(cell.Invalid, `"id_since" needs an "id", and must be after 1970-01-01T00:00:00Z and no later than "at"`)
 	case len(c.ID) > maxIDBytes || !utf8.ValidString(c.ID): // JSON would alter other bytes, and so the change's identity
 		return c.refusal(cell.Invalid, `"id" must be UTF-8 of at most %d bytes`, maxIDBytes)
 	case c.Step.Sizes() && c.Size == Size{} && len(c.Sizes) == 0:

@@ -190,7 +190,7 @@ func (c *Core) heardEvent(p *Pending) event.Event {
 func (c *Core) eventOf(p *Pending) event.Event {
 	e, own := p.event, p.own
 	e.Hints = &event.Hints{
-		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, WasInTime: p.aged, IDSince: p.idSince,
+		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, WasInTime: p.aged,
 		DerivedID: p.bareStop || !p.named && (p.history || p.step.Stops()), Rounded: p.history,
 		Former: p.former, MustRepeat: p.mustRepeat && !p.bareStop, MustBeLast: p.mustBeLast && (p.named || !p.tried),
 	}

@@ -17,8 +17,7 @@ type Pending struct {
 	identity
 	event         event.Event // without the terms of a take or resize, which depend on the changes around it
 	step          Step
-	idSince       event.Time // see event.Hints
-	sandbox       *sandbox   // nil if the change has no place among the known changes, as for a meter or a repeat
+	sandbox       *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
 	own           terms
 	uptime        event.Uptime
 	deduced       bool          // that uptime follows from the order of the history or from the steps of the clock, and the daemon gave none
@@ -215,9 +214,6 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
 	if p.uptime.BootID == "" { // it dates nothing
 		p.uptime = event.Uptime{}
-	}
-	if !change.IDSince.IsZero() {
-		p.idSince = event.TimeOf(change.IDSince)
 	}
 	at, s := p.event.Time, c.get(change.Name)
 	c.compareClocks(p.moment())

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
@@ -164,10 +163,6 @@ func (c *Core) refused(p *Pending, refusal error) error {
 
 // conflict explains the journal's IDConflict.
 func (p *Pending) conflict() error {
-	if p.idSince != event.Unset {
-		return cell.Errorf(cell.IDConflict, "sandbox %.200q: another change has had the id of this %s, or the journal no longer has every id since %v",
-			p.event.Sandbox, p.step, p.idSince)
-	}
 	if p.mustRepeat && p.event.Dimensions == nil && len(p.event.Values) > 0 {
 		return cell.Errorf(cell.Invalid, `sandbox %.200q: the history's %s of %v has meters that were never saved, and no dimensions: `+
 			`give it "dimensions", and an "id" of its own`, p.event.Sandbox, p.step, p.event.Time)

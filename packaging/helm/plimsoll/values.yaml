@@ -1,6 +1,6 @@
 # docs/operating/kubernetes.md explains the chart, and values.schema.json checks these values.
 #
-# Each component (store, agent, collector, biller, archiver, deliver, signer, console) also takes `env`, `envFrom`, `volumes`,
+# Each component (store, agent, biller, archiver, deliver, signer, console) also takes `env`, `envFrom`, `volumes`,
 # `volumeMounts`, `nodeSelector`, `affinity`, `tolerations`, `priorityClassName`, `podLabels` and `podAnnotations`.
 # A component's `settings` are further flags of its command, as in a --config file. Write sizes and durations as text.
 
@@ -56,14 +56,6 @@ agent:
   tolerations: [{operator: Exists}]
   resources:
     requests: {cpu: 50m, memory: 128Mi}
-  settings: {}
-
-# Bills each pod by its requests, with no daemon of your own. It runs wherever the agent does, and may read every pod and node.
-# docs/integrating/collectors.md has the settings.
-collector:
-  enabled: false
-  resources:
-    requests: {cpu: 20m, memory: 64Mi}
   settings: {}
 
 biller:

@@ -189,7 +189,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 }
 
 var (
-	// ErrIDConflict refuses an event whose id is remembered with other content, or may have been. See event.Hints.IDSince.
+	// ErrIDConflict refuses an event whose id is remembered with other content.
 	ErrIDConflict = errors.New("already used for an event with other content")
 	// ErrIDsLacking refuses an append for as long as LacksIDs.
 	ErrIDsLacking = cell.Errorf(cell.Unavailable, "nothing was saved: this journal has been replaced, restored or copied, so its ids are incomplete "+
@@ -244,17 +244,13 @@ func DuplicateOf(first retryid.Entry) Saved {
 
 // Judge finds an id, or else refuses an event that may be a retry all the same.
 func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, known bool, err error) {
-	since := try.hints.IDSince
-	earliest := cmp.Or(since, try.dated)
 	switch first, known, err = a.find(try, q); {
 	case err != nil:
 		return first, false, a.g.opt.ReadFailed(err, a.boot)
 	case known:
 		return first, true, nil
-	case earliest != event.Unset && earliest < a.lackedUpTo && (a.lacksAll || len(try.hints.Former) > 0):
+	case try.dated != event.Unset && try.dated < a.lackedUpTo && (a.lacksAll || len(try.hints.Former) > 0):
 		return first, false, ErrIDsLacking
-	case since != event.Unset && a.age.forgotten(since, since) != nil:
-		return first, false, ErrIDConflict
 	case try.ageless:
 		return first, false, nil
 	case try.hints.WasInTime && try.dated >= a.enrolled: // another journal of the host may have saved an earlier one

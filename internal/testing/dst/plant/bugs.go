@@ -10,20 +10,6 @@ var bugs = []bug{
 	{"down: a start forgets which boot a record is of", "agent/journal/inventory/list.go", "s.noteOwn(c, from, r.Flags)", "s.noteOwn(c, from, 0)"},
 	{"down: a reboot leaves a forced reap with no end", "agent/journal/running/exits.go", "e.setEnd(End{Moment: Moment{e.Time, e.spell}})", ""},
 
-	// Collectors. Each with a prefix is caught by the seeded test of that source.
-	{"pods: a restart replays nothing", "collect/pods/source.go", "try < replayTries", "false"},
-	{"pods: a broken replay passes for whole", "collect/pods/source.go", "return false, ctx.Err()", "return true, ctx.Err()"},
-	{"pods: a stale status is renewed after a reboot", "collect/book.go", "s.Running && !s.Unsure", "s.Running"},
-	{"a vanished pod is left to its lease", "collect/sender.go", "if b.lostRuns {", "if false {"},
-	{"a collector's pause goes unnoticed", "collect/cgroups/tree.go", " && seen >= t.resumed", ""},
-	{"a backup of a collector's state is believed", "collect/inherited.go", "err != nil || standing.Latest {", "true {"},
-	{"a restored collector trusts ids that are forgotten", "collect/inherited.go", "if !b.Closed {", "if false {"},
-	{"pods: a change is confirmed with no answer", "collect/sender.go", "if err == nil {\n\t\ts.Update(work.confirm)", "if s.Update(work.confirm); err == nil {"},
-	{"cgroups: the amount that was metered is not saved", "collect/book.go", `json:"metered,omitzero"`, `json:"-"`},
-	{"cgroups: an inode of an earlier boot is the same cgroup", "collect/cgroups/tree.go", "b.BootID+identity", "identity"},
-	{"cgroups: an unseen end is dated at the return", "collect/cgroups/tree.go", "if seen > 0 &&", "if seen == 0 ||"},
-	{"cgroups: a reading that waits is lost with its cgroup", "collect/book.go", " || !s.Running || !s.idSince", " || !s.idSince"},
-
 	// A new journal's reading of its ids. Each is caught by the seeds.
 	{"reading: a session that sends bounds takes the reading for done", "agent/shipper/recall.go", "s.reads, s.limit, s.sent, s.promised = true, limit{0, errUncompared},", "s.recalling.end()\ns.limit, s.sent, s.promised = limit{runs.End, nil},"},
 
@@ -428,10 +414,6 @@ var (
 )
 
 var byHand = map[string]test{
-	"a backup of a collector's state is believed":        {"collect", "TestSeededRestoresCountNothingAgain"},
-	"a restored collector trusts ids that are forgotten": {"collect", "TestSeededRestoresCountNothingAgain"},
-	"a collector's pause goes unnoticed":                 {"collect", "TestACgroupThatEndsInAPauseIsNotChargedForIt"},
-	"a vanished pod is left to its lease":                {"collect", "TestAPodThatVanishesUnderARunningCollectorIsChargedToItsLastRenew"},
 	"numbers: other definitions pass for the right ones": {"format/generation", "TestMissedDefinitionsAreNamed"},
 
 	"amend: a recovered cell keeps those that it has lost":          {"biller", "TestAnAmendmentThatARecoveryLosesIsNotBilled"},

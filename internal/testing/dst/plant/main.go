@@ -121,12 +121,6 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "parked:") {
 		t, ok = test{"sys/link", "TestParkedStreamsGiveEachMessageOnceAndInOrder"}, true
 	}
-	if strings.HasPrefix(b.name, "pods:") {
-		t, ok = test{"collect", "TestSeededPodsAreBilledForWhatRan"}, true
-	}
-	if strings.HasPrefix(b.name, "cgroups:") {
-		t, ok = test{"collect", "TestSeededCgroupsAreBilledForWhatRan"}, true
-	}
 	if strings.HasPrefix(b.name, "witness:") {
 		t, ok = test{"biller/witness", "TestSeededRestoresAreNoticedAndNothingElseIs"}, true
 	}

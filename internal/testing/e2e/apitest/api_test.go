@@ -259,7 +259,6 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(agent, "GET /v1/status", "", 200)
 	c.call(agent, "PUT /v1/trackers/new", `{"running":[]}`, 200)
 	c.call(agent, "PUT /v1/trackers/old", `{}`, 409)
-	c.call(agent, "GET /v1/trackers/old?ran_at=2027-01-01T00:00:00Z", "", 200)
 
 	c.call(agent, "POST /v1/events", `{"type":"usage","tenant":"acme","values":{"tokens":7},"dimensions":{"region":"eu"}}`, 200)
 	biller, _ := startBiller(t, store, t.TempDir()+"/bills.db")

@@ -24,7 +24,7 @@ func TestTheImageAndTheChart(t *testing.T) {
 	defer stories.Wait()
 	for name, story := range map[string]func(*release){
 		"cert-manager": rollOutUnderLoad, "own-ca": crashAndReinstallUnderLoad, "lost-volumes": loseEveryVolume,
-		"autoscaled": replaceNodes, "values": tryValues, "collector": followTheCollectorsPage,
+		"autoscaled": replaceNodes, "values": tryValues,
 	} {
 		stories.Go(func() {
 			t.Run(name, func(t *testing.T) { story(newRelease(t, c, img, name)) })
@@ -194,7 +194,6 @@ func tryValues(r *release) {
 		"store.replica=3": "replica", "store.replicas=4": "/store/replicas", "agent.ack=never": "/agent/ack",
 		"cell.window=hour": "/cell/window", "image.repository=": "/image/repository", "agent.socketDir=/run": "/agent/socketDir",
 		"deliver.enabled=true": "biller.databaseSecret", "signer.enabled=false": "agent.join.url",
-		"collector.enabled=true,agent.enabled=false": "agent.enabled",
 	} {
 		if err := r.helm("--dry-run=client", "--set", mistake); err == nil || !strings.Contains(err.Error()[strings.Index(err.Error(), "\n"):], named) {
 			r.Errorf("%s gives %v", mistake, err)

@@ -49,12 +49,9 @@ spec: {capacity: {storage: 1Ti}, accessModes: [ReadWriteOnce], hostPath: {path: 
 type cluster struct {
 	dir, addr, token string
 	http             http.Client
-	server           *exec.Cmd
-	serverArgs       []string
 }
 
-// startAPIServer starts a cluster that has no controllers and no nodes.
-func startAPIServer(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster {
 	ip := testkit.OwnIP()
 	c := &cluster{dir: t.TempDir(), addr: testkit.FreeAddr(ip), token: rand.Text()}
 	tlsDir := c.dir + "/tls/"
@@ -70,26 +67,14 @@ func startAPIServer(t *testing.T) *cluster {
 	background(t, tool(t, c.dir, "etcd", "--data-dir="+c.dir+"/etcd", "--unsafe-no-fsync", "--listen-client-urls="+etcd, "--advertise-client-urls="+etcd,
 		"--listen-peer-urls="+peer, "--initial-advertise-peer-urls="+peer, "--initial-cluster=default="+peer))
 	_, port, _ := net.SplitHostPort(c.addr)
-	c.serverArgs = []string{"--etcd-servers=" + etcd, "--bind-address=" + ip, "--advertise-address=" + ip, "--secure-port=" + port,
-		"--tls-cert-file=" + tlsDir + link.CertFile, "--tls-private-key-file=" + tlsDir + link.KeyFile,
-		"--token-auth-file=" + c.dir + "/tokens.csv", "--authorization-mode=RBAC", "--service-account-issuer=https://" + c.addr,
-		"--service-account-key-file=" + tlsDir + link.CertFile, "--service-account-signing-key-file=" + tlsDir + link.KeyFile,
+	background(t, tool(t, c.dir, "kube-apiserver", "--etcd-servers="+etcd, "--bind-address="+ip, "--advertise-address="+ip, "--secure-port="+port,
+		"--tls-cert-file="+tlsDir+link.CertFile, "--tls-private-key-file="+tlsDir+link.KeyFile,
+		"--token-auth-file="+c.dir+"/tokens.csv", "--authorization-mode=RBAC", "--service-account-issuer=https://"+c.addr,
+		"--service-account-key-file="+tlsDir+link.CertFile, "--service-account-signing-key-file="+tlsDir+link.KeyFile,
 		"--service-cluster-ip-range=192.0.2.0/24", "--endpoint-reconciler-type=none",
-		"--disable-admission-plugins=TaintNodesByCondition,StorageObjectInUseProtection"}
-	c.serve(t)
-	return c
-}
-
-// serve starts the API server, and waits until it is ready.
-func (c *cluster) serve(t *testing.T) {
-	c.server = tool(t, c.dir, "kube-apiserver", c.serverArgs...)
-	background(t, c.server)
+		"--disable-admission-plugins=TaintNodesByCondition,StorageObjectInUseProtection"))
 	testkit.Retry(t, func() error { return c.call(http.MethodGet, "/readyz", "", nil) })
-}
-
-func startCluster(t *testing.T) *cluster {
-	c := startAPIServer(t)
-	background(t, c.tool(t, "kube-controller-manager", "--secure-port=0", "--leader-elect=false", "--root-ca-file="+c.dir+"/tls/"+link.CAFile,
+	background(t, c.tool(t, "kube-controller-manager", "--secure-port=0", "--leader-elect=false", "--root-ca-file="+tlsDir+link.CAFile,
 		"--kube-api-qps=200", "--flex-volume-plugin-dir="+c.dir+"/plugins",
 		"--controllers=statefulset,daemonset,deployment,replicaset,job,disruption,garbagecollector,serviceaccount,root-ca-cert-publisher,persistentvolume-binder"))
 	background(t, c.tool(t, "kube-scheduler", "--secure-port=0", "--leader-elect=false"))
@@ -98,7 +83,7 @@ func startCluster(t *testing.T) *cluster {
 	for _, node := range nodes {
 		fmt.Fprintf(&objects, nodeText, node)
 	}
-	for i := range 60 { // more than all the stories claim, since a volume is bound only once
+	for i := range 40 {
 		fmt.Fprintf(&objects, volumeText, i)
 	}
 	c.kubectlOn(t, objects.String(), "create")

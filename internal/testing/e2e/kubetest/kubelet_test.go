@@ -205,8 +205,6 @@ func (p *pod) variables(c container) map[string]string {
 		switch from := e.ValueFrom; {
 		case from.FieldRef.FieldPath == "metadata.name":
 			e.Value = p.Metadata.Name
-		case from.FieldRef.FieldPath == "spec.nodeName":
-			e.Value = p.Spec.NodeName
 		case from.SecretKeyRef.Name != "":
 			e.Value = string(testkit.Must(p.release.secret(from.SecretKeyRef.Name))[from.SecretKeyRef.Key])
 		}

@@ -102,32 +102,6 @@ spec:
 {{- end }}
 {{- end }}
 
-{{/*
-A service's ConfigMap and DaemonSet. An init container hands the component's `ownDirs` to its user, because a kubelet
-makes a node's directories for root, and fsGroup does not apply to them.
-*/}}
-{{- define "plimsoll.daemonSet" }}
-{{- $asRoot := dict "runAsUser" 0 "runAsNonRoot" false "capabilities" (dict "add" (list "CHOWN")) }}
-{{- $ownDirs := dict "name" "own-dirs" "args" (concat (list "pod" "own-dirs" "65532") .ownDirs) "securityContext" $asRoot }}
-{{- $_ := set . "initContainers" (list (mergeOverwrite (include "plimsoll.container" . | fromYaml) $ownDirs)) }}
-{{- include "plimsoll.withMetrics" . }}
-{{- include "plimsoll.configMap" . }}
----
-apiVersion: apps/v1
-kind: DaemonSet
-metadata:
-  {{- include "plimsoll.metadata" . | nindent 2 }}
-spec:
-  # A node's directory serves one process at a time, so the old pod ends before the new one starts.
-  updateStrategy:
-    rollingUpdate: {maxSurge: 0, maxUnavailable: 10%}
-  selector:
-    matchLabels:
-      {{- include "plimsoll.selector" . | nindent 6 }}
-  template:
-    {{- include "plimsoll.pod" . | nindent 4 }}
-{{- end }}
-
 {{/* Lets a drain take one of a component's pods at a time. */}}
 {{- define "plimsoll.budget" }}
 ---

@@ -36,7 +36,31 @@ volumes:
       items: [{key: token, path: token}] # so the pod waits until the Secret has a token
 {{- end }}
 
+{{/* A kubelet makes a node's directories for root, and fsGroup does not apply to them. */}}
+{{- define "plimsoll.ownDirs" }}
+name: own-dirs
+args: [pod, own-dirs, "65532", /var/lib/plimsoll, /run/plimsoll, /run/plimsoll-agent]
+securityContext: {runAsUser: 0, runAsNonRoot: false, capabilities: {add: [CHOWN]}}
+{{- end }}
+
 {{- if .Values.agent.enabled }}
 {{- $agent := include "plimsoll.agent" . | fromYaml | merge (dict "root" . "values" .Values.agent) }}
-{{- include "plimsoll.daemonSet" (set $agent "ownDirs" (list "/var/lib/plimsoll" "/run/plimsoll" "/run/plimsoll-agent")) }}
+{{- $ownDirs := mergeOverwrite (include "plimsoll.container" $agent | fromYaml) (include "plimsoll.ownDirs" . | fromYaml) }}
+{{- $_ := set $agent "initContainers" (list $ownDirs) }}
+{{- include "plimsoll.withMetrics" $agent }}
+{{- include "plimsoll.configMap" $agent }}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  {{- include "plimsoll.metadata" $agent | nindent 2 }}
+spec:
+  # A journal has one agent at a time, so the old pod ends before the new one starts.
+  updateStrategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 10%}
+  selector:
+    matchLabels:
+      {{- include "plimsoll.selector" $agent | nindent 6 }}
+  template:
+    {{- include "plimsoll.pod" $agent | nindent 4 }}
 {{- end }}

@@ -9,9 +9,6 @@
 {{- if and .Values.agent.enabled (not .Values.signer.enabled) (not (and .Values.agent.join.url .Values.agent.join.tokenSecret)) }}
 {{- fail "agents get their certificates from a signer: set signer.enabled, or agent.join.url and agent.join.tokenSecret" }}
 {{- end }}
-{{- if and .Values.collector.enabled (not .Values.agent.enabled) }}
-{{- fail "the collector reports to its node's agent: set agent.enabled" }}
-{{- end }}
 {{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-store" $prefix) }}
 {{- if and $running (le (mul 2 (int .Values.store.replicas)) (int $running.spec.replicas)) }}
 {{- fail "store.replicas would leave no majority of the running replicas: run `plimsoll cell remove` for the others, and scale the StatefulSet down first" }}
