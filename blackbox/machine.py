@@ -39,7 +39,6 @@ class Node:
     tagged: bool = False  # each id is sent as a label too, so that agents may use --local-ids
     punctual: bool = False  # no event has an old or future time
     lines: bool  # events have sizes and dimensions
-    amends: bool = False  # an operator amends the bills, and each biller's machine asks for sums
     late: bool = False  # the daemon sometimes holds its changes back for up to 7 s
 
     # What the machine runs

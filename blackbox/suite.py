@@ -68,7 +68,4 @@ SCENARIOS = [
     ),
     Scenario("numbered-recover", "recover", 100, "--relay --cells 1 --lines", grants=False),
     Scenario("numbered-recover-archive", "recover", 100, "--cells 1 --lines --cutoff pg --from-archive", grants=False),
-    Scenario("adjust", "random", 80, "--lines --late --lanes adjust,biller,host --only kill,kill_both,pause,commit_kill"),
-    Scenario("adjust-cutoff", "random", 80, "--lines --cutoff pg --lanes adjust,standby,host", grants=False),
-    Scenario("adjust-recover", "recover", 90, "--cells 1 --lines --lanes adjust,failover"),
 ]

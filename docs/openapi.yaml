@@ -500,34 +500,6 @@ paths:
           description: What the cell knew before the request, as Go's cell.Testimony.
           content: {application/json: {schema: {type: object, required: [level, databases, readers]}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/amendments:
-    get:
-      tags: [store]
-      operationId: listAmendments
-      summary: The cell's amendments, in the order of their commits, about a mebibyte at a time.
-      parameters:
-        - {name: after, in: query, description: How many to leave out., schema: {type: integer, minimum: 0}}
-      responses:
-        "200":
-          description: The next ones. Only a recovery, which changes `life`, can take any away.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [amendments, total, life]
-                properties: {amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}, total: {type: integer}, life: {type: string}, lost_before: {type: string, format: date-time, description: "After a recovery, the cell may lack amendments whose rows had closed by then."}}
-        default: {$ref: "#/components/responses/Error"}
-    post:
-      tags: [store]
-      operationId: amend
-      summary: Commit an amendment, as an operator. `plimsoll adjust` works it out, and chooses the cell.
-      description: An id counts once. With `due`, it restores an amendment that a billing database has.
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}}
-      responses:
-        "200":
-          description: The amendment as the cell keeps it.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/cell/upgrade:
     post:
       tags: [store]
@@ -967,37 +939,6 @@ components:
       allOf:
         - {$ref: "#/components/schemas/Amounts"}
         - {type: object, required: [dimensions], properties: {dimensions: {type: object, additionalProperties: {type: string}}}}
-    Amendment:
-      description: A void if it has `void`, an undo if it has `undoes`, and otherwise a credit. The row of the window that has `due` includes its changes.
-      type: object
-      required: [id, tenant, reason]
-      properties:
-        id: {type: string}
-        tenant: {type: string}
-        reason: {type: string}
-        by: {type: string, description: "Under TLS, the name in the operator's certificate."}
-        due: {$ref: "#/components/schemas/Time"}
-        undoes: {type: string, description: The cell works out an undo's changes.}
-        void:
-          type: object
-          description: "`seen` is how far the tenant's windows were closed when it was worked out."
-          required: [sandbox, from, to, seen]
-          properties:
-            sandbox: {type: string}
-            from: {$ref: "#/components/schemas/Time"}
-            to: {$ref: "#/components/schemas/Time"}
-            seen: {$ref: "#/components/schemas/Time"}
-            time_only: {type: boolean}
-        changes:
-          type: array
-          items:
-            type: object
-            description: The lines are added to each of so many consecutive windows.
-            required: [for_window_start, windows, lines]
-            properties:
-              for_window_start: {$ref: "#/components/schemas/Time"}
-              windows: {type: integer, minimum: 1}
-              lines: {type: array, items: {$ref: "#/components/schemas/BillLine"}}
     BillRow:
       description: One part of a tenant's row. Its amounts are the sum of its own lines.
       allOf:

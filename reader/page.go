@@ -66,9 +66,6 @@ type Page struct {
 	// Early says which tenants are final at Cursor in windows that are not sealed. A stream with Follow
 	// and no Until or Host sets it once it has caught up: when the frontier moves, and once a second.
 	Early *cell.Early
-	// Amendments is a number of the cell's first amendments, which includes all that are due before the page's Watermark,
-	// Cutoff or frontier. It may include later ones. Client.Amendments has them.
-	Amendments int
 
 	work    *work
 	leftOut []*wire.Window

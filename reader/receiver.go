@@ -281,7 +281,6 @@ func (r *receiver) deliver(ctx context.Context, w *work) error {
 	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(w.frame.Watermark)), r.pages+1
 	r.cutoff = max(r.cutoff, r.watermark, event.Time(w.frame.Cutoff))
 	page := Page{Cursor: at, Watermark: r.watermark, Cutoff: r.cutoff, Level: wire.LevelOf(w.frame.Level), Early: entry.Early(w.frame.Early), work: w}
-	page.Amendments = int(w.frame.Amendments)
 	p := &pending{page: page, ready: make(chan struct{})}
 	p.bytes = min(int64(len(w.raw))*r.stream.growth.Load(), r.stream.roomBytes/2) // two pages always fit
 	if err := r.stream.room.Acquire(ctx, p.bytes); err != nil {

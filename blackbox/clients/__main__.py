@@ -5,7 +5,7 @@ import threading
 import traceback
 from collections.abc import Callable
 
-from blackbox.clients import archive, bills, daemon, final, readers, searches, stream, sums, tracker, webhook, writer
+from blackbox.clients import archive, bills, daemon, final, readers, searches, stream, tracker, webhook, writer
 from blackbox.machine import Node, note
 
 CLIENTS: dict[str, Callable[..., None]] = {
@@ -21,7 +21,6 @@ CLIENTS: dict[str, Callable[..., None]] = {
     "stream": stream.stream,
     "follow": stream.follow,
     "usage": stream.usage,
-    "sums": sums.sums,
     "webhook": webhook.webhook,
     "tracker": tracker.tracker,
     "daemon": daemon.daemon,

@@ -116,7 +116,6 @@ def take_bills(n: Node, name: str, db: str) -> tuple[list[Record], tuple[str, st
         "row": rows,
         "adjustment": bills(n, "--adjustments", *to, db=db),
         "unresolved": bills(n, "--unresolved", *to, db=db),
-        "amendment": bills(n, "--amendments", *to, db=db) if n.amends else [],
         "line": bills(n, "--lines", *to, db=db),
         "adjustment line": bills(n, "--adjustments", "--lines", *to, db=db),
         "sql line": view(db, "bill_lines", to[1]),

@@ -45,8 +45,6 @@ def final_read(n: Node, addr: str, queries: list[Record]) -> None:
     for start in range(since // width * width + (width if n.retain else 0), micros(last["watermark"]) - width, width):
         m, asked = get("/v1/windows/" + rfc3339(start) + "?resealed=true")
         log(k="manifest", m=m, **asked)
-    if n.amends:
-        log(k="amendments", a=addr, kept=get("/v1/amendments")[0]["amendments"])
     log(k="end", a=addr, replicas=get("/v1/status")[0]["replicas"])
 
 

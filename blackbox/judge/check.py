@@ -7,23 +7,7 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 from blackbox.judge.cell import Cell
-from blackbox.judge.events import AMOUNTS
-from blackbox.records import Findings, Record, clock, micros, rfc3339
-
-
-def amendment_lines(amendment: Record, width: int) -> list[Record]:
-    row = {"tenant": amendment["tenant"], "window_start": rfc3339(micros(amendment["due"]) // width * width)}
-    return [
-        line | row | {"for_window_start": rfc3339(micros(change["for_window_start"]) + i * width)}
-        for change in amendment["changes"]
-        for i in range(change["windows"])
-        for line in change["lines"]
-    ]
-
-
-def negated(line: Record) -> Record:
-    sets = {field: {k: -int(v) for k, v in line[field].items()} for field in ("values", "sizes_us")}
-    return line | sets | {k: -int(line[k]) for k in AMOUNTS}
+from blackbox.records import Findings, Record, clock, micros
 
 
 class Check:
@@ -59,23 +43,12 @@ class Check:
             self.notes["the checker's own proxy was short of a core"].append((clock(t0), round(t1 - t0, 1)))
         # For each biller, the tenants whose totals must be exactly right
         self.exact: dict[str, set[str]] = collections.defaultdict(set)
-        finals = (r for _, records in self.cells[0].named("final-") for r in records)
-        self.amendments: list[Record] = next((r["kept"] for r in finals if r["k"] == "amendments"), [])
-        # The lines that each amendment must add to the adjustments, by its id
-        self.amended = collections.defaultdict(list, {a["id"]: amendment_lines(a, self.width) for a in self.amendments})
-
-    def of_usage(self, name: str, k: str) -> list[Record]:
-        """A biller's rows, adjustments or lines, followed by entries that take every amendment out of them again."""
-        reversals = [negated(line) for lines in self.amended.values() for line in lines]
-        if "adjustment" not in k:
-            reversals = [{field: v for field, v in r.items() if field != "for_window_start"} for r in reversals]
-        return self.printed(name, k) + reversals
 
     def printed(self, name: str, k: str) -> list[Record]:
         """An entry whose reason changes no amount excuses no total, so it is kept apart from what is unresolved."""
 
         def kind(r: Record) -> object:
-            is_apart = r["k"] == "unresolved" and r["r"]["reason"] in ("maybe_billed", "guessed", "unwatched", "voided")
+            is_apart = r["k"] == "unresolved" and r["r"]["reason"] in ("maybe_billed", "guessed", "unwatched")
             return r["r"]["reason"] if is_apart else r["k"]
 
         return [r["r"] for r in self.billers[name] if kind(r) == k]

@@ -42,10 +42,6 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
             check.bad["P7 a row was billed twice"].append(r)
         got[at] = [int(r[k]) for k in ("events", *AMOUNTS)] + [{k: int(v) for k, v in (r.get("values") or {}).items()}]
         prints[r["window_start"]].append(row_print(r))
-    for r in check.of_usage(name, "row")[len(rows) :]:  # the other rules know only usage
-        row = got.setdefault((micros(r["window_start"]), r["tenant"]), [0, 0, 0, 0, {}])
-        row[1:-1] = [was + r[k] for was, k in zip(row[1:-1], AMOUNTS)]
-        row[-1].update({k: row[-1].get(k, 0) + v for k, v in r["values"].items()})
     judge_following(check, name, end, {(micros(r["window_start"]), r["tenant"]): row_print(r) for r in rows})
     final = {w["window_start"]: w for w in windows}
     for r in (r for r in check.gathered("billwatch-" + name) if r["k"] == "closed"):

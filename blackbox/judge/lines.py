@@ -52,7 +52,7 @@ def bill_lines(check: Check) -> None:
                     e["values"][k]
                 )
         printed = {k: check.printed(name, k) for k in ("line", "adjustment line")}
-        got, adjusted = (amounts(check.of_usage(name, k), True) for k in printed)
+        got, adjusted = (amounts(found, True) for found in printed.values())
         billed[name] = got
         count["lines printed"] += len(printed["line"])
         count["lines with negative time"] += sum(int(r["running_us"]) < 0 for r in printed["line"])
@@ -71,7 +71,7 @@ def bill_lines(check: Check) -> None:
                 amounts(found, False),
                 amounts(check.printed(name, whole), False),
             )
-            compare("SQL differs from what is printed", name, amounts(check.of_usage(name, "sql " + k), True), sums)
+            compare("SQL differs from what is printed", name, amounts(check.printed(name, "sql " + k), True), sums)
         compare(
             "a meter is not on its event's line",
             name,

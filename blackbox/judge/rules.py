@@ -47,7 +47,7 @@ def judge_by_rules(check: Check) -> None:
     by_waiting = amounts_due(check, [c.stream for c in check.cells], left_out)
     for name in check.billers:
         due = amounts_due(check, check.streams[name], left_out) if name in check.streams else by_waiting
-        billed = amounts(check.of_usage(name, "line") + check.of_usage(name, "adjustment line"), True)
+        billed = amounts(check.printed(name, "line") + check.printed(name, "adjustment line"), True)
         billed_here = {at: amount for at, amount in billed.items() if at[0] not in left_out}
         due_here = {at: amount for at, amount in due.items() if at[1] < check.ends[name]}
         check.count["rules amounts compared"] += len(billed_here)

@@ -31,7 +31,7 @@ def judge_totals(check: Check) -> None:
         for (start, tenant), (_, *times, values) in rows.items():
             if truth.kind(tenant):
                 billed[tenant][start].update(dict(zip(AMOUNTS, times)) | values)
-        for r in check.of_usage(name, "adjustment"):
+        for r in check.printed(name, "adjustment"):
             if truth.kind(r["tenant"]):
                 check.count["P9 adjustments"] += 1
                 amounts = {k: int(r[k]) for k in AMOUNTS} | {k: int(v) for k, v in (r["values"] or {}).items()}

@@ -14,7 +14,7 @@ MARGIN = 0.1  # an event that a reader had this many seconds before as_of must b
 
 def total(printed: list[Record], by_line: bool) -> dict[tuple[Line, str], int]:
     """The sum of some rows or lines, whatever their windows."""
-    alike = [r | {"tenant": "", "window_start": rfc3339(0), "for_window_start": rfc3339(0)} for r in printed]
+    alike = [r | {"tenant": "", "window_start": rfc3339(0)} for r in printed]
     return {(dimensions, name): v for (_, _, _, dimensions, name), v in amounts(alike, by_line).items()}
 
 

@@ -7,7 +7,6 @@ import glob
 import os
 from collections.abc import Collection
 
-from blackbox.judge.amendments import judge_amendments
 from blackbox.judge.appends import judge_appends
 from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
@@ -23,7 +22,6 @@ from blackbox.judge.probes import judge_probes
 from blackbox.judge.rows import judge_rows
 from blackbox.judge.rules import judge_by_rules
 from blackbox.judge.searches import judge_archive, judge_searches
-from blackbox.judge.sums import judge_sums
 from blackbox.judge.takeovers import spares, standby
 from blackbox.judge.tenants import judge_tenants
 from blackbox.judge.totals import judge_totals
@@ -52,8 +50,6 @@ LINES = {
     "P9": "each tenant's bills add up to what really ran",
     "cleanup": "the same, where a migrated sandbox stopped before its old host's reap",
     "cutoff": "a window lacks only what it says, and totals equal waiting",
-    "amendments": "each void, credit and undo counts once",
-    "sums": "a period's totals equal its rows",
     "P10": "tenants' watermarks and grants",
     "search": "filtered reads, exports and lists equal the log",
     "archive": "the archive equals the log",
@@ -150,9 +146,6 @@ def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
     judge_daemons(check)
     judge_probes(check)
     judge_forgetting(check)
-    if "adjust" in check.options["lanes"]:
-        judge_amendments(check)
-        judge_sums(check)
     if check.options["consumers"]:
         judge_consumers(check)
         judge_usage(check)

@@ -63,7 +63,6 @@ class Fleet:
             "punctual": a.scenario == "calm",
             "clocks": "clock" in a.lanes,
             "tagged": a.local_ids,
-            "amends": "adjust" in a.lanes,
             "visit": (20, a.seconds - 45) if "visit" in a.lanes else (),
         }
         shared |= {
@@ -91,8 +90,7 @@ class Fleet:
         if "join" in a.lanes:
             self.join_hosts()
         url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
-        listens = a.consumers or "adjust" in a.lanes
-        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=listens, history=a.history)
+        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers, history=a.history)
         billers.change("flags", self.closing_flags("pg"))
         billers.change("cells", a.cells - bool(billers.visit))
         self.on("pg", "up")

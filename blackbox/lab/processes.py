@@ -171,5 +171,5 @@ def op(n: Node, *args: str) -> bool:
 
 
 def final(n: Node) -> None:
-    down(n, "laggard", "verifier", "sums")
+    down(n, "laggard", "verifier")
     subprocess.run(client_command(n, "final"), check=True)

@@ -9,7 +9,6 @@ import threading
 import time
 from collections.abc import Sequence
 
-from blackbox.faults.adjust import Adjust
 from blackbox.faults.archive import Archive
 from blackbox.faults.biller import Biller
 from blackbox.faults.clocks import Clock
@@ -49,7 +48,7 @@ def random_faults(fleet: Fleet) -> None:
     lanes += [
         kind(fleet, c)
         for c in range(fleet.args.cells)
-        for kind in (Replica, Disk, Host, Copy, Damage, Clock, Archive, Spot, Spare, Daemon, Inputs, Leaving, Adjust)
+        for kind in (Replica, Disk, Host, Copy, Damage, Clock, Archive, Spot, Spare, Daemon, Inputs, Leaving)
     ]
     threads = [
         threading.Thread(target=lane.run, daemon=True)
@@ -155,11 +154,6 @@ def recover(fleet: Fleet) -> None:
 
     The survivor is seconds behind, or with --from-archive there is none. The observer's record begins again with the new life."""
     lane, (survivor, *others), n = Replica(fleet), fleet.members[0], fleet.nodes["c0s0"]
-    operator = Adjust(fleet)  # who goes on through the recovery, and leaves the replicas alone
-    operator.faults = [fault for fault in operator.faults if fault != "credit_as_leader_dies"]
-    operator.deck.seed(fleet.args.seed)
-    amending = threading.Thread(target=operator.run if n.amends else None, daemon=True)
-    amending.start()
     time.sleep(20)
     # From the last release: neither the survivor nor the archive hears of `cell upgrade`, and h2 is never upgraded
     if fleet.args.released:
@@ -186,8 +180,6 @@ def recover(fleet: Fleet) -> None:
             time.sleep(fleet.rng.uniform(5, 9))
             fleet.on("lite", "down", "tally")  # so that the other database has closed the most
             time.sleep(3)
-            if n.amends:  # this one is lost with the disks
-                operator.settle(operator.new_credit(fleet.origin + 10) | {"tenant": "t0"}, killing=False)
             fleet.on(others + [survivor], "kill")
         stopped = time.time()
         fleet.on("pg", "down", "tally", "rival")
@@ -238,8 +230,6 @@ def recover(fleet: Fleet) -> None:
     time.sleep(10)
     probes.replay()
     random_faults(fleet)
-    amending.join()
-    operator.repeat_all()
 
 
 def losses(fleet: Fleet) -> None:

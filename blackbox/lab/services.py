@@ -71,7 +71,7 @@ def biller_services(n: Node, binary: str) -> Services:
         s["rival"] = tally + cells[::-1]
     if n.serves_bills:
         s = {name: command + ["--metrics-listen=" + n.address(name)] for name, command in s.items()}
-    return s | {name: client_command(n, name) for name in ["billwatch"] + ["sums"] * n.amends}
+    return s | {"billwatch": client_command(n, "billwatch")}
 
 
 def consumer_services(n: Node) -> Services:

@@ -13,9 +13,9 @@ from blackbox.selftest.plants import PLANTS, STILL_PASSING
 SLOW_LINES = {"rows", "rules", "P9", "lines"}  # left out, unless a plant needs them
 # The plants of these lines change no event, so the cells need not be judged again.
 ACROSS_CELLS = {"P9", "cleanup", "lines", "stream", "follow", "usage", "webhook", "kafka", "stripe"}
-ACROSS_CELLS |= {"probes", "daemons", "history", "rules", "cutoff", "amendments", "sums"}
+ACROSS_CELLS |= {"probes", "daemons", "history", "rules", "cutoff"}
 NEEDS = {"cleanup": {"P9"}, "lines": {"rows", "P9", "lines"}, "rules": {"rows", "rules"}}
-NEEDS |= {"cutoff": NEEDS["lines"], "amendments": {"P9"}}
+NEEDS["cutoff"] = NEEDS["lines"]
 
 # The forked processes inherit these, which are too large to send.
 records: Run

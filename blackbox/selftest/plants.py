@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from blackbox.records import Run, rfc3339
-from blackbox.selftest import spoil_adjust as adjust
 from blackbox.selftest import spoil_consumers as consumers
 from blackbox.selftest import spoil_cutoff as cutoff
 from blackbox.selftest import spoil_probes as probes
@@ -639,4 +638,3 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
 ]
 PLANTS += [probes.plant(*wrong) for wrong in probes.WRONG]
 PLANTS += [("cutoff", *plant) for plant in cutoff.PLANTS]
-PLANTS += [("adjust", *plant) for plant in adjust.PLANTS]

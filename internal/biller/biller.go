@@ -19,7 +19,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
@@ -120,7 +119,6 @@ type source interface {
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
 	Progress(ctx context.Context, name string, cursor cell.Cursor) error
 	Names(context.Context, cell.NamesRequest) (cell.Names, error)
-	Amendments(ctx context.Context, after int) (bills.AmendmentPage, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
 	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
 }

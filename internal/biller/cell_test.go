@@ -41,7 +41,6 @@ type fakeCell struct {
 	onMarked   func()
 	starts     []cell.Cursor // where each stream began
 	registered []cell.Cursor
-	amending
 }
 
 // cellsOf lands a history. Each life lands it in another order.
@@ -159,7 +158,6 @@ func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit
 	}
 	for _, page := range append([]reader.Page{opening}, c.pages[from.Index:]...) {
 		time.Sleep(c.pace)
-		c.showAmendments(&page)
 		if err := visit(&page); err != nil {
 			return err
 		}

@@ -115,9 +115,6 @@ func (d *departure) try(ctx context.Context) error {
 	if again, err := d.look(ctx); again || err != nil {
 		return cmp.Or(err, errors.New("another host has come and gone"))
 	}
-	if err := d.checkAmendments(ctx, reach.Base); err != nil {
-		return err
-	}
 	dropped, err := query(ctx, d.biller, func(ctx context.Context) (bool, error) { return d.db.DropCell(ctx, d.pin, d.slot, d.until) })
 	if err == nil && !dropped {
 		err = errors.New("the database has changed")

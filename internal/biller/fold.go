@@ -64,9 +64,6 @@ func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error
 		if err := losses.note(ctx, page.Notices); err != nil {
 			return err
 		}
-		if err := p.followAmendments(ctx, i, page); err != nil {
-			return err
-		}
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {
 			return err
 		}

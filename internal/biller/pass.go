@@ -33,14 +33,13 @@ const (
 // cell, the folding stage, the closing stage, the drafting stage and the writer.
 type pass struct {
 	*biller
-	vigil      *vigil.Vigil
-	recorder   *transcript.Recorder // see keep.go
-	tails      []*tail              // by slot
-	encoder    transcript.Encoder   // for those
-	copier     copier
-	amendments *amendments
-	jobs       chan job // from folding to closing
-	pace       backlogPace
+	vigil    *vigil.Vigil
+	recorder *transcript.Recorder // see keep.go
+	tails    []*tail              // by slot
+	encoder  transcript.Encoder   // for those
+	copier   copier
+	jobs     chan job // from folding to closing
+	pace     backlogPace
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
@@ -97,9 +96,6 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 		return err
 	}
 	if err := b.resume(ctx, session, rewind); err != nil {
-		return err
-	}
-	if err := p.loadAmendments(ctx); err != nil {
 		return err
 	}
 	err = p.bill(ctx, session, rewind)
@@ -282,7 +278,6 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 				return p.reread(ctx, cell, since, filter, visit)
 			},
 			Posted: w.posted, History: p.History, Now: func() event.Time { return event.TimeOf(time.Now()) }, CloseAt: p.pin.CloseAt,
-			Amendments: p.amendments.known,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })

@@ -23,7 +23,6 @@ type billsCmd struct {
 	Provisional bool          `help:"Also print the open windows so far, marked as provisional." xor:"what"`
 	Windows     bool          `help:"Print the closed windows themselves, with their digests, declared losses and passed hosts." xor:"what"`
 	Adjustments bool          `help:"Print the corrections to earlier windows that the rows include. With --follow or --cursor, add them to each row." xor:"what"`
-	Amendments  bool          `help:"Print the voids, credits and undos of 'plimsoll adjust' that the rows include." xor:"what"`
 	Unresolved  bool          `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
 	Explain     bool          `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
 	Sum         bool          `help:"Print each tenant's total of the rows, with how far that is proven." xor:"what"`
@@ -119,8 +118,6 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 		err = l.printWindows(ctx)
 	case cmd.Adjustments:
 		err = l.printAdjustments(ctx)
-	case cmd.Amendments:
-		err = l.printAmendments(ctx)
 	case cmd.Unresolved:
 		err = l.printUnresolved(ctx)
 	case cmd.Sum:

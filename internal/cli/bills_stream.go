@@ -20,8 +20,8 @@ func (cmd *billsCmd) streams() bool { return cmd.Follow || cmd.Cursor != "" }
 
 func (cmd *billsCmd) checkStreamFlags() error {
 	switch {
-	case cmd.Provisional || cmd.Windows || cmd.Amendments || cmd.Unresolved || cmd.Explain || cmd.Sum || cmd.AfterCommit != nil:
-		return usagef("--follow and --cursor print closed rows and their windows, so they cannot go with --provisional, --windows, --amendments, --unresolved, --explain, --sum or --after-commit")
+	case cmd.Provisional || cmd.Windows || cmd.Unresolved || cmd.Explain || cmd.Sum || cmd.AfterCommit != nil:
+		return usagef("--follow and --cursor print closed rows and their windows, so they cannot go with --provisional, --windows, --unresolved, --explain, --sum or --after-commit")
 	case cmd.From != event.Unset || cmd.To != event.Unset:
 		return usagef("--follow and --cursor print everything after the cursor, so they cannot go with --from, --to or --period")
 	case cmd.Format != nil && *cmd.Format == "csv":

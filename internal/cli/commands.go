@@ -17,7 +17,6 @@ type commands struct {
 	Read    readCmd    `cmd:"" group:"Events and bills" help:"Print or export events."`
 	Windows windowsCmd `cmd:"" group:"Events and bills" help:"List a cell's windows, with their manifests."`
 	Bills   billsCmd   `cmd:"" group:"Events and bills" help:"Print each tenant's usage in the closed windows."`
-	Adjust  adjustCmd  `cmd:"" group:"Events and bills" help:"Void a sandbox's run or credit a tenant, in the next bill."`
 
 	Status  statusCmd       `cmd:"" group:"Operations" help:"Show the replicas, the watermark, who holds it back and what to do about it."`
 	Certs   certsCommands   `cmd:"" group:"Operations" help:"Make a CA and certificates."`

@@ -14,7 +14,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
-	"github.com/larchpoint/plimsoll/internal/format/amendment"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/recovery"
@@ -61,11 +60,6 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	}
 	if billed.Closed.Through != event.Unset {
 		if err := cmd.expectBills(ctx, c, billed.Closed); err != nil {
-			return err
-		}
-	}
-	if taker, _ := pin.Amending(); taker.ID == m.Identity.Cell && billed.Level >= amendment.Level {
-		if err := cmd.giveAmendments(ctx, c, db); err != nil {
 			return err
 		}
 	}

@@ -38,8 +38,6 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("DELETE /v1/readers/{name}", s.deleteReader, link.Reader, link.Operator)
 	route("PUT /v1/readers/{name}/progress", s.readerProgress, link.Reader, link.Operator)
 	route("POST /v1/databases", s.witness, link.Reader, link.Operator)
-	route("GET /v1/amendments", s.amendments, link.Reader, link.Operator)
-	route("POST /v1/amendments", s.amend, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
 	route("POST /v1/cell/upgrade", s.upgrade, link.Operator)

@@ -94,7 +94,6 @@ type progress struct {
 	droppedBy          string
 	confirmedLife      uint64 // the life that the log has reached, or zero if that is unconfirmed
 	producers, windows int    // in the minimum, and open
-	amendments         int
 }
 
 // Run runs a replica until ctx ends or its disk fails.
@@ -257,7 +256,7 @@ func (s *server) applied(_ uint64, e *entry.Entry) {
 	l, _ := s.core.Ledger()
 	p := &progress{
 		watermark: l.Watermark(), cutoff: l.Cutoff(), serving: s.core.Serving(),
-		unconfirmed: l.Unconfirmed(), droppedBy: l.DroppedBy(), producers: len(l.Minimum()), windows: l.OpenWindows(), amendments: len(l.Amendments()),
+		unconfirmed: l.Unconfirmed(), droppedBy: l.DroppedBy(), producers: len(l.Minimum()), windows: l.OpenWindows(),
 	}
 	if !p.unconfirmed {
 		p.confirmedLife = l.Life().GetId()

@@ -31,10 +31,6 @@ type Write struct {
 
 // Write stores all of w or none of it.
 func (s *Session) Write(ctx context.Context, w *Write) error {
-	amendments, err := s.newAmendments(ctx, w.Windows)
-	if err != nil {
-		return err
-	}
 	next := s.head
 	s.directory.begin()
 	for _, tenant := range w.Tenants {
@@ -63,7 +59,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		}
 	}
 	s.untidy = bills.rows >= manyRows
-	err = s.commit(ctx, next, func(tx *transaction) error {
+	err := s.commit(ctx, next, func(tx *transaction) error {
 		if s.untidy {
 			if err := s.db.putOffTidying(ctx, tx); err != nil {
 				return err
@@ -89,7 +85,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		}
 		err := bills.insert(ctx, s.db, tx)
 		if err == nil {
-			err = s.db.insert(ctx, tx, pageTable(w.Pages), runRows, amendments)
+			err = s.db.insert(ctx, tx, pageTable(w.Pages), runRows)
 		}
 		if err == nil {
 			err = writeRecoveries(ctx, tx, recoveries)

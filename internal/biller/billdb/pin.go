@@ -35,8 +35,6 @@ type Pin struct {
 	Setbacks []bills.Setback `json:"setbacks,omitzero"`
 	// CloseAt has each change of `tally --close-at`.
 	CloseAt fold.CloseAt `json:"close_at,omitempty"`
-	// Amended is the id of a cell that has amendments. See Amending.
-	Amended uint64 `json:"amended,omitzero,string"`
 }
 
 // Window is the length of the windows.

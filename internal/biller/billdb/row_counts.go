@@ -14,7 +14,7 @@ import (
 // that lacks a table, or any of its rows, shows. Provisional rows, subtotals and the roster are not counted, as they come back by themselves.
 
 // allCounted adds the tables of format 7.
-var allCounted = append([]string{"amendments", "tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, schema.Counted...)
+var allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams", "bill_pages"}, schema.Counted...)
 
 // counted returns the tables that the database's format counts.
 func (db *DB) counted() []string {

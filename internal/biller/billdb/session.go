@@ -52,7 +52,6 @@ type Session struct {
 	recoveries  map[int]core.Recovery // table cell_recoveries, by slot
 	lastLives   []uint64              // of the last window that it has committed, or else of the checkpoint
 	notedRuns   map[slotRun]bool      // in table run_hosts
-	amended     map[string]bool       // some of the ids in table amendments
 	least       int64                 // number for a commit
 	byTenant    bool                  // as in Closed
 	sent        sentCounts            // when it was loaded

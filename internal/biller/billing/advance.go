@@ -133,11 +133,10 @@ func (b *Book) billRound(r *round) error {
 // Close returns the bill of the window that the last slice ended, and begins the next.
 func (b *Book) Close() (Bill, error) {
 	defer b.Guard.Hold()()
-	amendments := b.amend(b.totals, b.AsOf-b.Length, func(tenant string) bool { return b.Ahead.Of(tenant) < b.AsOf })
 	bill, err := b.finish(b.totals, b.AsOf-b.Length, b.uncommitted.add(Progress{Through: b.AsOf}))
 	carry := b.takeCarry()
 	bill.add(carry.Counts)
-	bill.Early, bill.Amendments = carry.Earlier, amendments
+	bill.Early = carry.Earlier
 	bill.Finds, b.finds = b.finds, Finds{}
 	return bill, err
 }

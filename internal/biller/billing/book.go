@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
@@ -72,8 +71,6 @@ type Options struct {
 	CountsByTenant bool
 	// CloseAt says which windows close at the cutoff, and so when each event is due.
 	CloseAt fold.CloseAt
-	// Amendments, if set, is called as a window closes. It must return, among any others, all that are due in that window.
-	Amendments func() []*bills.Amendment
 
 	// Pages holds the archive and the saved states.
 	Pages history.Store

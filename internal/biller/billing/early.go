@@ -106,7 +106,6 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 			return Bill{}, err
 		}
 	}
-	amendments := b.amend(to, window, func(tenant string) bool { return moves.Of(tenant) == end })
 	b.Ahead = b.Ahead.Max(moves)
 	bill, err := b.finish(to, window, b.uncommitted.add(b.Ahead))
 	if err != nil {
@@ -122,7 +121,7 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 		carried[int64(window)] = carry
 		b.Carried = carried
 	}
-	bill.Counts, bill.Amendments = Counts{}, amendments
+	bill.Counts = Counts{}
 	return bill, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/big"
 
-	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
@@ -92,9 +91,7 @@ type Bill struct {
 	Early Earlier
 	// Forgetful says that the Book had forgotten some life. Another Book may then bill the same events with other rows.
 	Forgetful bool
-	// Amendments is all that were known at the close. The rows include those that are due in the window.
-	Amendments []*bills.Amendment
-	Finds      Finds // only a whole window has them
+	Finds     Finds // only a whole window has them
 
 	listBytes int64 // of the lines of its rows and adjustments
 }
@@ -147,6 +144,4 @@ const (
 	MaybeBilled   Reason = "maybe_billed"   // a meter may have been billed before its cell was recovered
 	Collected     Reason = "collected"      // a stop by a host with no retained take has cut a stay
 	Forgotten     Reason = "forgotten"      // it may depend on a sandbox that Options.History has had forgotten
-	Voided        Reason = "voided"         // events have adjusted a window since a void in it was worked out
-	Missed        Reason = "missed"         // a cell was given an amendment back after its window had closed without it
 )

@@ -1475,7 +1475,6 @@ type Control struct {
 	//	*Control_DroppedBy
 	//	*Control_Clocks
 	//	*Control_Database
-	//	*Control_Amendment
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1599,15 +1598,6 @@ func (x *Control) GetDatabase() *Database {
 	return nil
 }
 
-func (x *Control) GetAmendment() *Amendment {
-	if x != nil {
-		if x, ok := x.Change.(*Control_Amendment); ok {
-			return x.Amendment
-		}
-	}
-	return nil
-}
-
 type isControl_Change interface {
 	isControl_Change()
 }
@@ -1648,10 +1638,6 @@ type Control_Database struct {
 	Database *Database `protobuf:"bytes,40,opt,name=database,proto3,oneof"` // in place of that owner's last; from level 3
 }
 
-type Control_Amendment struct {
-	Amendment *Amendment `protobuf:"bytes,50,opt,name=amendment,proto3,oneof"` // from level 3
-}
-
 func (*Control_SetReader) isControl_Change() {}
 
 func (*Control_DeleteReader) isControl_Change() {}
@@ -1669,77 +1655,6 @@ func (*Control_DroppedBy) isControl_Change() {}
 func (*Control_Clocks) isControl_Change() {}
 
 func (*Control_Database) isControl_Change() {}
-
-func (*Control_Amendment) isControl_Change() {}
-
-// Amendment is a bills.Amendment. The other fields repeat what the leader searches by.
-type Amendment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Undoes        string                 `protobuf:"bytes,3,opt,name=undoes,proto3" json:"undoes,omitempty"`
-	Sandbox       string                 `protobuf:"bytes,4,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // of a void
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Amendment) Reset() {
-	*x = Amendment{}
-	mi := &file_entry_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Amendment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Amendment) ProtoMessage() {}
-
-func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
-func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Amendment) GetJson() []byte {
-	if x != nil {
-		return x.Json
-	}
-	return nil
-}
-
-func (x *Amendment) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Amendment) GetUndoes() string {
-	if x != nil {
-		return x.Undoes
-	}
-	return ""
-}
-
-func (x *Amendment) GetSandbox() string {
-	if x != nil {
-		return x.Sandbox
-	}
-	return ""
-}
 
 // Database is what a billing database has said of itself. See cell.Database.
 type Database struct {
@@ -1759,7 +1674,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1686,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1699,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Database) GetOwner() string {
@@ -1860,7 +1775,7 @@ type CloseAtChange struct {
 
 func (x *CloseAtChange) Reset() {
 	*x = CloseAtChange{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1787,7 @@ func (x *CloseAtChange) String() string {
 func (*CloseAtChange) ProtoMessage() {}
 
 func (x *CloseAtChange) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1800,7 @@ func (x *CloseAtChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAtChange.ProtoReflect.Descriptor instead.
 func (*CloseAtChange) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloseAtChange) GetFrom() int64 {
@@ -1913,7 +1828,7 @@ type BilledCell struct {
 
 func (x *BilledCell) Reset() {
 	*x = BilledCell{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1840,7 @@ func (x *BilledCell) String() string {
 func (*BilledCell) ProtoMessage() {}
 
 func (x *BilledCell) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1853,7 @@ func (x *BilledCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledCell.ProtoReflect.Descriptor instead.
 func (*BilledCell) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BilledCell) GetId() uint64 {
@@ -1974,7 +1889,7 @@ type HostClocks struct {
 
 func (x *HostClocks) Reset() {
 	*x = HostClocks{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +1901,7 @@ func (x *HostClocks) String() string {
 func (*HostClocks) ProtoMessage() {}
 
 func (x *HostClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +1914,7 @@ func (x *HostClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
 func (*HostClocks) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostClocks) GetHost() string {
@@ -2035,7 +1950,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +1962,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +1975,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -2094,7 +2009,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2021,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2034,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -2141,7 +2056,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2068,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2081,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -2221,7 +2136,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2148,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2161,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{24}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -2337,7 +2252,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2264,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2277,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{25}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -2392,7 +2307,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2319,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2332,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{26}
+	return file_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -2459,7 +2374,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[27]
+	mi := &file_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2386,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[27]
+	mi := &file_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2399,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{27}
+	return file_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -2516,7 +2431,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[28]
+	mi := &file_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2443,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[28]
+	mi := &file_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2456,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{28}
+	return file_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Word) GetHost() string {
@@ -2595,7 +2510,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[29]
+	mi := &file_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2522,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[29]
+	mi := &file_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2535,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{29}
+	return file_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2685,7 +2600,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[30]
+	mi := &file_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2612,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[30]
+	mi := &file_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2625,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{30}
+	return file_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2873,7 +2788,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\xda\x03\n" +
+	"firstIndex\"\xa5\x03\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
@@ -2886,14 +2801,8 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
 	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocks\x120\n" +
-	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabase\x123\n" +
-	"\tamendment\x182 \x01(\v2\x13.plimsoll.AmendmentH\x00R\tamendmentB\b\n" +
-	"\x06change\"a\n" +
-	"\tAmendment\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06undoes\x18\x03 \x01(\tR\x06undoes\x12\x18\n" +
-	"\asandbox\x18\x04 \x01(\tR\asandbox\"\xa9\x02\n" +
+	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabaseB\b\n" +
+	"\x06change\"\xa9\x02\n" +
 	"\bDatabase\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1b\n" +
@@ -2996,7 +2905,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -3015,22 +2924,21 @@ var file_entry_proto_goTypes = []any{
 	(*Loss)(nil),           // 14: plimsoll.Loss
 	(*Window)(nil),         // 15: plimsoll.Window
 	(*Control)(nil),        // 16: plimsoll.Control
-	(*Amendment)(nil),      // 17: plimsoll.Amendment
-	(*Database)(nil),       // 18: plimsoll.Database
-	(*CloseAtChange)(nil),  // 19: plimsoll.CloseAtChange
-	(*BilledCell)(nil),     // 20: plimsoll.BilledCell
-	(*HostClocks)(nil),     // 21: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 22: plimsoll.WrongClock
-	(*Kept)(nil),           // 23: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 24: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 25: plimsoll.Bills
-	(*BilledWindow)(nil),   // 26: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 27: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 28: plimsoll.HeldTenant
-	(*Word)(nil),           // 29: plimsoll.Word
-	(*ReaderPosition)(nil), // 30: plimsoll.ReaderPosition
-	(*Life)(nil),           // 31: plimsoll.Life
-	(*GrantChange)(nil),    // 32: plimsoll.GrantChange
+	(*Database)(nil),       // 17: plimsoll.Database
+	(*CloseAtChange)(nil),  // 18: plimsoll.CloseAtChange
+	(*BilledCell)(nil),     // 19: plimsoll.BilledCell
+	(*HostClocks)(nil),     // 20: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 21: plimsoll.WrongClock
+	(*Kept)(nil),           // 22: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 23: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 24: plimsoll.Bills
+	(*BilledWindow)(nil),   // 25: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 26: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 27: plimsoll.HeldTenant
+	(*Word)(nil),           // 28: plimsoll.Word
+	(*ReaderPosition)(nil), // 29: plimsoll.ReaderPosition
+	(*Life)(nil),           // 30: plimsoll.Life
+	(*GrantChange)(nil),    // 31: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	4,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -3040,7 +2948,7 @@ var file_entry_proto_depIdxs = []int32{
 	15, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	14, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	12, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	32, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	31, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	7,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	6,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	15, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -3062,28 +2970,27 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 26: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	11, // 27: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
 	13, // 28: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
-	30, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	31, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	25, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	23, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	21, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	18, // 34: plimsoll.Control.database:type_name -> plimsoll.Database
-	17, // 35: plimsoll.Control.amendment:type_name -> plimsoll.Amendment
-	20, // 36: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
-	19, // 37: plimsoll.Database.close_at:type_name -> plimsoll.CloseAtChange
-	22, // 38: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	24, // 39: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	10, // 40: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	11, // 41: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	29, // 42: plimsoll.Bills.word:type_name -> plimsoll.Word
-	28, // 43: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	27, // 44: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	26, // 45: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	30, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	24, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	22, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	20, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	17, // 34: plimsoll.Control.database:type_name -> plimsoll.Database
+	19, // 35: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
+	18, // 36: plimsoll.Database.close_at:type_name -> plimsoll.CloseAtChange
+	21, // 37: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	23, // 38: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	10, // 39: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	11, // 40: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	28, // 41: plimsoll.Bills.word:type_name -> plimsoll.Word
+	27, // 42: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	26, // 43: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	25, // 44: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -3103,7 +3010,6 @@ func file_entry_proto_init() {
 		(*Control_DroppedBy)(nil),
 		(*Control_Clocks)(nil),
 		(*Control_Database)(nil),
-		(*Control_Amendment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3111,7 +3017,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

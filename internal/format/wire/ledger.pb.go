@@ -41,12 +41,11 @@ type LedgerState struct {
 	Frontier    int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	Level       uint32                 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"` // absent at level 1
 	// Above level 1, the producers that have left are here instead, as the rows of package departed.
-	Departed      []byte       `protobuf:"bytes,41,opt,name=departed,proto3" json:"departed,omitempty"`
-	Databases     []*Database  `protobuf:"bytes,50,rep,name=databases,proto3" json:"databases,omitempty"`    // the one that was heard last is last
-	Unprefixed    bool         `protobuf:"varint,51,opt,name=unprefixed,proto3" json:"unprefixed,omitempty"` // the cell had hosts below level 3
-	Cutoff        int64        `protobuf:"fixed64,52,opt,name=cutoff,proto3" json:"cutoff,omitempty"`        // absent unless it is above the watermark
-	Late          *Window      `protobuf:"bytes,53,opt,name=late,proto3" json:"late,omitempty"`              // the events of earlier windows that are due in the cutoff's
-	Amendments    []*Amendment `protobuf:"bytes,60,rep,name=amendments,proto3" json:"amendments,omitempty"`  // in the order of their commits
+	Departed      []byte      `protobuf:"bytes,41,opt,name=departed,proto3" json:"departed,omitempty"`
+	Databases     []*Database `protobuf:"bytes,50,rep,name=databases,proto3" json:"databases,omitempty"`    // the one that was heard last is last
+	Unprefixed    bool        `protobuf:"varint,51,opt,name=unprefixed,proto3" json:"unprefixed,omitempty"` // the cell had hosts below level 3
+	Cutoff        int64       `protobuf:"fixed64,52,opt,name=cutoff,proto3" json:"cutoff,omitempty"`        // absent unless it is above the watermark
+	Late          *Window     `protobuf:"bytes,53,opt,name=late,proto3" json:"late,omitempty"`              // the events of earlier windows that are due in the cutoff's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,13 +216,6 @@ func (x *LedgerState) GetCutoff() int64 {
 func (x *LedgerState) GetLate() *Window {
 	if x != nil {
 		return x.Late
-	}
-	return nil
-}
-
-func (x *LedgerState) GetAmendments() []*Amendment {
-	if x != nil {
-		return x.Amendments
 	}
 	return nil
 }
@@ -525,7 +517,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xa1\x06\n" +
+	"ship.proto\"\xec\x05\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -551,10 +543,7 @@ const file_ledger_proto_rawDesc = "" +
 	"unprefixed\x183 \x01(\bR\n" +
 	"unprefixed\x12\x16\n" +
 	"\x06cutoff\x184 \x01(\x10R\x06cutoff\x12$\n" +
-	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\x123\n" +
-	"\n" +
-	"amendments\x18< \x03(\v2\x13.plimsoll.AmendmentR\n" +
-	"amendments\"u\n" +
+	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"u\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -606,13 +595,12 @@ var file_ledger_proto_goTypes = []any{
 	(*Kept)(nil),           // 10: plimsoll.Kept
 	(*HostClocks)(nil),     // 11: plimsoll.HostClocks
 	(*Database)(nil),       // 12: plimsoll.Database
-	(*Amendment)(nil),      // 13: plimsoll.Amendment
-	(*Notice)(nil),         // 14: plimsoll.Notice
-	(*Standing)(nil),       // 15: plimsoll.Standing
-	(*Naming)(nil),         // 16: plimsoll.Naming
-	(*Checksum)(nil),       // 17: plimsoll.Checksum
-	(*Grants)(nil),         // 18: plimsoll.Grants
-	(State)(0),             // 19: plimsoll.State
+	(*Notice)(nil),         // 13: plimsoll.Notice
+	(*Standing)(nil),       // 14: plimsoll.Standing
+	(*Naming)(nil),         // 15: plimsoll.Naming
+	(*Checksum)(nil),       // 16: plimsoll.Checksum
+	(*Grants)(nil),         // 17: plimsoll.Grants
+	(State)(0),             // 18: plimsoll.State
 }
 var file_ledger_proto_depIdxs = []int32{
 	5,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
@@ -626,21 +614,20 @@ var file_ledger_proto_depIdxs = []int32{
 	11, // 8: plimsoll.LedgerState.clocks:type_name -> plimsoll.HostClocks
 	12, // 9: plimsoll.LedgerState.databases:type_name -> plimsoll.Database
 	6,  // 10: plimsoll.LedgerState.late:type_name -> plimsoll.Window
-	13, // 11: plimsoll.LedgerState.amendments:type_name -> plimsoll.Amendment
-	14, // 12: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	15, // 13: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	16, // 14: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	17, // 15: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
-	18, // 16: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	4,  // 17: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
-	14, // 18: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
-	19, // 19: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
-	16, // 20: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 11: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	14, // 12: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	15, // 13: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	16, // 14: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	17, // 15: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	4,  // 16: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
+	13, // 17: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
+	18, // 18: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
+	15, // 19: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -225,8 +225,6 @@ type ReadFrame struct {
 	Prefaces []*Logged `protobuf:"bytes,27,rep,name=prefaces,proto3" json:"prefaces,omitempty"`
 	// With this frame, the reader has been sent all the definitions that it needs from before this entry.
 	DefinedTo uint64 `protobuf:"varint,28,opt,name=defined_to,json=definedTo,proto3" json:"defined_to,omitempty"`
-	// How many amendments the replica had once it had made the frame. So that is at least those before next_index.
-	Amendments uint32 `protobuf:"varint,50,opt,name=amendments,proto3" json:"amendments,omitempty"`
 	// An Early that is too large for its frame follows it in parts, in frames of the same cursor with no entries.
 	EarlyPart     []byte `protobuf:"bytes,40,opt,name=early_part,json=earlyPart,proto3" json:"early_part,omitempty"`
 	EarlyEnds     bool   `protobuf:"varint,41,opt,name=early_ends,json=earlyEnds,proto3" json:"early_ends,omitempty"` // this part is the last
@@ -393,13 +391,6 @@ func (x *ReadFrame) GetPrefaces() []*Logged {
 func (x *ReadFrame) GetDefinedTo() uint64 {
 	if x != nil {
 		return x.DefinedTo
-	}
-	return 0
-}
-
-func (x *ReadFrame) GetAmendments() uint32 {
-	if x != nil {
-		return x.Amendments
 	}
 	return 0
 }
@@ -596,7 +587,7 @@ const file_read_proto_rawDesc = "" +
 	"\x05level\x18\x18 \x01(\rR\x05level\x12\x16\n" +
 	"\x06biller\x18\x19 \x01(\tR\x06biller\x12\x1d\n" +
 	"\n" +
-	"defined_to\x18\x1a \x01(\x04R\tdefinedToJ\x04\b\x17\x10\x18\"\xbe\x05\n" +
+	"defined_to\x18\x1a \x01(\x04R\tdefinedToJ\x04\b\x17\x10\x18\"\x9e\x05\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -622,10 +613,7 @@ const file_read_proto_rawDesc = "" +
 	"\x06cutoff\x18\x1a \x01(\x10R\x06cutoff\x12,\n" +
 	"\bprefaces\x18\x1b \x03(\v2\x10.plimsoll.LoggedR\bprefaces\x12\x1d\n" +
 	"\n" +
-	"defined_to\x18\x1c \x01(\x04R\tdefinedTo\x12\x1e\n" +
-	"\n" +
-	"amendments\x182 \x01(\rR\n" +
-	"amendments\x12\x1d\n" +
+	"defined_to\x18\x1c \x01(\x04R\tdefinedTo\x12\x1d\n" +
 	"\n" +
 	"early_part\x18( \x01(\fR\tearlyPart\x12\x1d\n" +
 	"\n" +

@@ -12,7 +12,6 @@ import (
 type emptyLog struct{ Source }
 
 func (emptyLog) Applied() uint64 { return 0 }
-func (emptyLog) Amendments() int { return 0 }
 
 func TestAPausedStreamKeepsNoTurnAndGetsOneWhenItResumes(t *testing.T) {
 	s := &server{scans: newSlots(1, scanPatience)}

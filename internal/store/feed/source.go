@@ -36,8 +36,6 @@ type Source interface {
 	Registered(name string) bool
 	// Early is ledger.Ledger.Early on the applied entries, which may be more than Applied has said.
 	Early(start event.Time) *wire.Early
-	// Amendments counts those of the applied entries, which may be more than Applied has said.
-	Amendments() int
 }
 
 // Unsealed is what the ledger has after the entry at Index, which may be more than Applied has said.

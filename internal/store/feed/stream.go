@@ -217,7 +217,6 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 	frame.CellId, frame.Life, frame.WindowSeconds = at.Cell, at.Life, uint32(w.id.Window/time.Second)
 	frame.NextIndex, frame.NextOffset, frame.Watermark, frame.Done = at.Index, at.Offset, int64(watermark), w.done()
 	frame.EndIndex, frame.Level, frame.Cutoff = w.src.Applied()+1, wire.LevelField(w.level), int64(w.cutoff)
-	frame.Amendments = uint32(w.src.Amendments())
 	if !w.until.IsZero() {
 		frame.EndIndex = min(frame.EndIndex, w.until.Index)
 	}

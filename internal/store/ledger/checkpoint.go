@@ -93,7 +93,7 @@ func (l *Ledger) state() *wire.LedgerState {
 		Watermark: int64(l.watermark), CellClock: int64(l.clock), Life: l.life, Unconfirmed: l.unconfirmed, DroppedBy: l.droppedBy,
 		Losses: slices.Clone(l.losses), Readers: l.Readers(), Marks: slices.Clone(l.marks), Bills: l.billParts, Frontier: int64(l.frontier),
 		Kept: l.kept, Clocks: l.clocks, Level: wire.LevelField(l.level), Databases: l.databases, Unprefixed: l.unprefixed,
-		Cutoff: int64(l.cutoff.at), Late: l.cutoff.lateWire(), Amendments: l.Amendments(),
+		Cutoff: int64(l.cutoff.at), Late: l.cutoff.lateWire(),
 	}
 	for _, w := range l.open {
 		s.Open = append(s.Open, w.Wire())
@@ -106,7 +106,7 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l.level = wire.LevelOf(s.Level)
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
 	l.frontier, l.droppedBy, l.kept, l.clocks = event.Time(s.Frontier), s.DroppedBy, s.Kept, s.Clocks
-	l.databases, l.unprefixed, l.amendments = s.Databases, s.Unprefixed, slices.Clip(s.Amendments)
+	l.databases, l.unprefixed = s.Databases, s.Unprefixed
 	l.cutoff = cutoff{at: event.Time(s.Cutoff), late: entry.Tally(s.Late)}
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
 	if err := l.restoreProducers(s); err != nil {

@@ -66,7 +66,6 @@ type Ledger struct {
 	readers     map[string]*wire.ReaderPosition
 	databases   []*wire.Database // it is replaced, and never changed
 	unprefixed  bool
-	amendments  []*wire.Amendment
 	droppedBy   string
 	marks       []*wire.LedgerMark
 	bills       Bills
@@ -123,8 +122,6 @@ func (l *Ledger) Control(c *wire.Control) error {
 		delete(l.readers, change.DeleteReader)
 	case *wire.Control_Database:
 		return l.keepDatabase(change.Database)
-	case *wire.Control_Amendment:
-		return l.keepAmendment(change.Amendment)
 	case *wire.Control_DroppedBy:
 		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:

@@ -171,7 +171,7 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 	l.losses = slices.DeleteFunc(u.losses, func(loss *wire.Loss) bool { return u.of(loss.Host, loss.Epoch).left })
 	l.marks = slices.DeleteFunc(slices.Clone(later.marks), func(m *wire.LedgerMark) bool { return m.Index > u.index })
 	if l.level >= cell.WitnessLevel {
-		l.databases, l.unprefixed, l.amendments = later.databases, later.unprefixed, later.Amendments()
+		l.databases, l.unprefixed = later.databases, later.unprefixed
 	}
 	l.readers = maps.Clone(later.readers)
 	for name, r := range l.readers {

@@ -82,11 +82,6 @@ func (s source) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) 
 	return w.Wire(), losses, l.Watermark() < start.Add(window)
 }
 
-func (s source) Amendments() int {
-	l, _ := s.intake.Ledger()
-	return len(l.Amendments())
-}
-
 func (s source) Early(start event.Time) *wire.Early {
 	l, index := s.intake.Ledger()
 	return l.Early(index, start, window)()

@@ -128,8 +128,6 @@ func (r *replay) Unsealed(event.Time, event.Time, int) (feed.Unsealed, error) {
 }
 
 // OpenWindow leaves out what has landed so far, since a bill rests only on sealed windows.
-func (r *replay) Amendments() int { return 0 }
-
 func (r *replay) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {
 	return nil, nil, r.watermark() < start.Add(window)
 }

@@ -103,8 +103,8 @@ func Since5() string { return partLossesTable + "; " + droppedLeasesIndex + "; "
 
 // Since6 is what format 7 adds and changes.
 func (d *Dialect) Since6() string {
-	both := d.Expand(subtotalsTable + "; " + amendmentsTable + "; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
-		"; INSERT INTO row_counts (name) VALUES ('amendments'), ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
+	both := d.Expand(subtotalsTable + "; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
+		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
 	if !d.hasPages {
 		return both
 	}

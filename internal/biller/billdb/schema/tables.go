@@ -134,11 +134,6 @@ func rowCountsTable() string {
 
 // Format 7.
 
-// amendmentsTable has each bills.Amendment as JSON. Its commit_number is above those of all earlier commits, and not above that of its own.
-const amendmentsTable = `CREATE TABLE amendments (
-	id TEXT PRIMARY KEY, due BIGINT NOT NULL, tenant TEXT NOT NULL, content TEXT NOT NULL, commit_number BIGINT NOT NULL);
-CREATE INDEX amendments_by_due ON amendments (due)`
-
 // tailsTable has what a biller had read of a silent cell beyond its checkpoint, in the pages of a transcript, each with a CRC-32C.
 // The other columns are the same for all pages of a cell: the life and index up to which it was read, and its latest time.
 const tailsTable = `CREATE TABLE tails (

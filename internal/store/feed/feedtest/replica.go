@@ -207,9 +207,6 @@ func (r *Replica) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error
 	return open, nil
 }
 
-// Amendments implements feed.Source.
-func (r *Replica) Amendments() int { return 0 }
-
 // OpenWindow implements feed.Source.
 func (r *Replica) OpenWindow(start event.Time) (*wire.Window, []*wire.Loss, bool) {
 	l := r.log

@@ -105,17 +105,6 @@ var bugs = []bug{
 	{"due: a restored database forgets the setting", "biller/cutoff.go", "if len(lost) == 0 {", "if true {"},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
 
-	// Amendments. Each is caught by the biller's seeded test of them, unless byHand names another test.
-	{"amend: a biller fetches them only once", "biller/amendments.go", "page.Amendments <= had.Total {", "page.Amendments == 0 || had.Total > 0 {"},
-	{"amend: one that two cells have counts twice", "biller/amendments.go", "amendment.Lacking(a.all, a.bySlot[slot].Amendments)", "amendment.Lacking(nil, a.bySlot[slot].Amendments)"},
-	{"amend: an early row lacks them", "biller/billing/early.go", "return moves.Of(tenant) == end", "return false"},
-	{"amend: a whole window repeats those of an early row", "biller/billing/advance.go", "return b.Ahead.Of(tenant) < b.AsOf", "return true"},
-	{"amend: an adjustment lacks their lines", "biller/billing/amendments.go", "clerk.AddLine(lines.Account{Window: adjustment.For, Tenant: tenant}, line)", ""},
-	{"amend: a void overlooks the windows that closed before it was due", "biller/billdb/amendments_voids.go", "if slices.Contains(fresh, void) {", "if false && slices.Contains(fresh, void) {"},
-	{"amend: a void is listed for its own amounts", "biller/billdb/amendments_voids.go", "rest.Add(&l, -1)", "_ = l"},
-	{"amend: a recovered cell keeps those that it has lost", "biller/amendments.go", "had = bills.AmendmentPage{Life: page.Cursor.Life}", "had.Life = page.Cursor.Life"},
-	{"amend: one is due in a window that is closed for some tenants", "store/intake/amendments.go", "max(d.Head.Clock(), d.Head.Floor(), d.Head.Cutoff())", "d.Head.Clock()"},
-
 	// The pages of the billing database. Each is caught by the seeded test of their streams, unless byHand names another test.
 	{"pages: a commit overlooks a lost page", "biller/billdb/streams.go", "return tx.require(ctx, 0, errSwap, query, args...)", "return tx.send(ctx, query, args...)"},
 	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
@@ -415,9 +404,6 @@ var (
 
 var byHand = map[string]test{
 	"numbers: other definitions pass for the right ones": {"format/generation", "TestMissedDefinitionsAreNamed"},
-
-	"amend: a recovered cell keeps those that it has lost":          {"biller", "TestAnAmendmentThatARecoveryLosesIsNotBilled"},
-	"amend: one is due in a window that is closed for some tenants": {"store/intake", "TestAnAmendmentIsDueAfterAllThatARecoveredCellMayHaveClosed"},
 
 	"lookback: a mark that is thinned out takes it along":     {"store/ledger", "TestRetentionKeepsEveryEntrysLookbackAndLittleMore"},
 	"lookback: a stream is sent no earlier definitions":       {"store/feed", "TestP3AStreamFromAnyCursorHasTheEventsThatWereNumbered"},

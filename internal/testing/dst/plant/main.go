@@ -88,9 +88,6 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "due:") && !ok {
 		t, ok = test{"biller/core", "TestBillsAtTheCutoffAreThoseOfTheNaiveRules"}, true
 	}
-	if strings.HasPrefix(b.name, "amend:") && !ok {
-		t, ok = test{"biller", "TestP7AmendmentsAreBilledOnceInTheWindowsInWhichTheyAreDue"}, true
-	}
 	if strings.HasPrefix(b.name, "usage:") && !ok {
 		t, ok = test{"biller/core", "TestUsageIsThatOfTheNaiveRules"}, true
 	}

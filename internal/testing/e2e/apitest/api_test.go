@@ -236,12 +236,6 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "POST /v1/names", fmt.Sprintf(`{"life":"%d","events":[]}`, life), 200)
 	c.call(replica, "POST /v1/databases", `{}`, 200)
 	c.call(replica, "POST /v1/databases", `{"database":{"owner":"no owner","id":"a","cells":[]}}`, 400)
-	c.call(replica, "POST /v1/amendments", `{"id":"c","tenant":"t","reason":"why","changes":[{"for_window_start":"2020-01-01T00:00:00Z","windows":1,"lines":[`+
-		`{"dimensions":{},"running_us":-1,"vcpu_milli_us":0,"memory_mib_us":0,"values":{},"sizes_us":{}}]}]}`, 200)
-	c.call(replica, "POST /v1/amendments", `{"id":"u","tenant":"t","reason":"why","undoes":"c"}`, 200)
-	c.call(replica, "POST /v1/amendments", `{"id":"c","tenant":"t","reason":"another"}`, 409)
-	c.call(replica, "GET /v1/amendments?after=1", "", 200)
-	c.call(replica, "GET /v1/amendments?after=-1", "", 400)
 	c.call(replica, "GET /v1/replicas", "", 200)
 	c.call(replica, "PUT /v1/readers/billing/dropped", "", 204)
 	c.call(replica, "DELETE /v1/cell/dropped", "", 204)
