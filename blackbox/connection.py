@@ -23,7 +23,7 @@ class UnixConnection(http.client.HTTPConnection):
 
 
 NOT_SENT, NO_REPLY = -1, 0
-LEVEL = 3  # the highest that the readers here understand
+LEVEL = 4  # the highest that the readers here understand
 
 
 class Client:

@@ -10,8 +10,10 @@ const (
 	SecondLevel = 2
 	// ThirdLevel adds the time at which a machine went down, and the cell's record of its billing database.
 	ThirdLevel = 3
+	// FourthLevel adds numbered blocks.
+	FourthLevel = 4
 	// HighestLevel is the highest level that this release understands. New cells begin there.
-	HighestLevel = ThirdLevel
+	HighestLevel = FourthLevel
 )
 
 // Upgrade is the reply to POST /v1/cell/upgrade.

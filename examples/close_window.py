@@ -76,7 +76,7 @@ def main() -> None:
     moved: list[dict[str, Any]] = []
     cursor, watermark = call(store, window)["from_cursor"], 0
     while watermark < start + length:
-        page = call(store, "/v1/events?" + urllib.parse.urlencode({"cursor": cursor, "limit": 10000, "wait": "5s", "level": 3}))
+        page = call(store, "/v1/events?" + urllib.parse.urlencode({"cursor": cursor, "limit": 10000, "wait": "5s", "level": 4}))
         for event in page["events"]:
             if start <= micros(event["time"]) < start + length:
                 by_tenant[event["tenant"]] += 1

@@ -35,7 +35,7 @@ const upGuide = `Plimsoll is up, with its data and logs in %[1]s. Press Ctrl-C t
 Save an event:
   curl %[2]s/v1/events -d '{"type":"claim","tenant":"acme","sandbox":"sb-1","values":{"vcpu_milli":2000,"memory_mib":4096}}'
 Give it a moment to land, read it, and see how far the cell is complete:
-  sleep 1; curl '%[3]s/v1/events?level=3'
+  sleep 1; curl '%[3]s/v1/events?level=4'
   curl %[3]s/v1/watermark
 See the bill once its window has closed:
   %[4]s bills --db %[5]s

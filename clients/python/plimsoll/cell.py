@@ -68,7 +68,7 @@ class Cell:
     """
 
     def __init__(
-        self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 3, *, name: str = "",
+        self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 4, *, name: str = "",
     ) -> None:
         if isinstance(replicas, str) or not replicas:
             raise ValueError("replicas must be a list of host:port")

@@ -16,8 +16,8 @@ const PAGE_LIMIT = 10_000;
 export interface CellOptions extends ReaderOptions {
   /** Only the cell of this name is read. With no name, the cell that has most of the given addresses is. */
   name?: string;
-  /** The highest level that the caller understands, 3 by default. */
-  level?: 1 | 2 | 3;
+  /** The highest level that the caller understands, 4 by default. */
+  level?: 1 | 2 | 3 | 4;
 }
 
 export interface Filter extends CallOptions {
@@ -42,7 +42,7 @@ export class Cell {
   #id: string | undefined; // the cell's, once it is known. Replicas of other cells refuse a request that has it.
   readonly #addresses = new Map<string, Set<string>>(); // until then, the given addresses that each cell is known to have, by its id
 
-  constructor(replicas: readonly string[], { name, tls, patienceMs = 60_000, level = 3 }: CellOptions = {}) {
+  constructor(replicas: readonly string[], { name, tls, patienceMs = 60_000, level = 4 }: CellOptions = {}) {
     this.#replicas = new Rotation(replicas);
     this.#transport = new Transport(tls);
     this.#patienceMs = patienceMs;

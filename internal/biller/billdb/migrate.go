@@ -38,25 +38,36 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	if err := planRevisions(ctx, tx); err != nil {
-		return err
+	if version < witnessedVersion {
+		if err := db.upgradeFrom6(ctx, tx); err != nil {
+			return err
+		}
 	}
-	if err := db.upgradeFrom6(ctx, tx); err != nil || db.dialect != postgres {
+	if err := db.upgradeFrom7(ctx, tx); err != nil || db.dialect != postgres {
 		return err
 	}
 	_, err = tx.ExecContext(ctx, schema.ShareNewTables)
 	return err
 }
 
-// upgradeFrom6 turns format 6 into the present one. No row or page changes, so a follower that has lost nothing goes on.
-// The database is rebased all the same, since this release may close a lost window with other rows than an earlier one did.
+// upgradeFrom6 gives a database of format 6 the tables of format 7.
 func (db *DB) upgradeFrom6(ctx context.Context, tx *transaction) error {
+	if err := planRevisions(ctx, tx); err != nil {
+		return err
+	}
+	_, err := tx.ExecContext(ctx, db.schema.Since6())
+	return err
+}
+
+// upgradeFrom7 turns format 7 into the present one. No row or page changes, so a follower that has lost nothing goes on.
+// The database is rebased all the same, since this release may close a lost window with other rows than an earlier one did.
+func (db *DB) upgradeFrom7(ctx context.Context, tx *transaction) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
 	_, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter())
 	if err == nil {
-		_, err = tx.ExecContext(ctx, db.schema.Since6())
+		_, err = tx.ExecContext(ctx, db.schema.Since7())
 	}
 	return err
 }

@@ -23,7 +23,7 @@ const (
 
 // everyPage is a table expression for the pages of all files.
 func (db *DB) everyPage() string {
-	if !db.hasPages(db.format()) {
+	if db.dialect != postgres || db.precedes(abridgedVersion) {
 		return "pages"
 	}
 	return "(SELECT file, last, data FROM pages UNION ALL SELECT file, last, data FROM passing_pages) AS pages"

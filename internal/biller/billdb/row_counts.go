@@ -110,7 +110,11 @@ func checkCounts(ctx context.Context, q querier, format int, tables []string) er
 	}
 	total := "total"
 	if slices.Contains(tables, "page_streams") {
-		total = "CAST(total + CASE name WHEN 'pages' THEN (SELECT coalesce(sum(sent - passing), 0) FROM page_streams) ELSE 0 END AS BIGINT)"
+		counted := "sent - passing"
+		if format < abridgedVersion {
+			counted = "sent"
+		}
+		total = "CAST(total + CASE name WHEN 'pages' THEN (SELECT coalesce(sum(" + counted + "), 0) FROM page_streams) ELSE 0 END AS BIGINT)"
 	}
 	names, err := all(ctx, q, "SELECT name, "+total+", coalesce("+countOf(tables)+", total) FROM row_counts", nil, func(rows *sql.Rows) (name string, err error) {
 		var written, found int64

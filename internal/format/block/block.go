@@ -114,8 +114,10 @@ func Level(data []byte) int {
 		return 1
 	case data[0] == level2Version:
 		return 2
+	case data[0] == level3Version:
+		return 3
 	}
-	return 3
+	return 4
 }
 
 // begin reads a block's first byte, and makes the reader bad if this release does not know that version.

@@ -51,7 +51,7 @@ func (c *Core) SetCapacity(bytes int64) { c.capacity = max(bytes, 1) }
 
 // generationLife is how long hosts may number their sandboxes in one generation. It is zero if they may not.
 func (c *Core) generationLife() time.Duration {
-	if c.applied.Level() < cell.ThirdLevel || cmp.Or(c.capacity, leastNumberingStore) < leastNumberingStore {
+	if c.applied.Level() < cell.FourthLevel || cmp.Or(c.capacity, leastNumberingStore) < leastNumberingStore {
 		return 0
 	}
 	return min(longestGeneration, cmp.Or(c.cfg.RetainMin, c.cfg.Retain)/4)

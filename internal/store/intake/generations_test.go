@@ -30,7 +30,7 @@ func (r *rig) enrolNumberer() *numberer {
 // numberingRig has a host that has landed one numbered event.
 func numberingRig(t *testing.T) (*rig, *numberer) {
 	r := newRig(t)
-	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Upgrade(cell.ThirdLevel, done, now) }))
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Upgrade(cell.FourthLevel, done, now) }))
 	n := r.enrolNumberer()
 	n.land(n.next())
 	r.settle()
@@ -52,9 +52,9 @@ func (n *numberer) land(b *wire.Batch) {
 
 func (r *rig) lookback() uint64 { return r.log[len(r.log)-1].Lookback }
 
-func TestNoBlockIsNumberedBelowLevel3(t *testing.T) {
+func TestNoBlockIsNumberedBelowLevel4(t *testing.T) {
 	r := newRig(t)
-	r.check(r.upgrade())
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Upgrade(cell.ThirdLevel, done, now) }))
 	n := r.enrolNumberer()
 	if n.last.GenerationMs != 0 {
 		t.Error("the host is told to number its sandboxes")

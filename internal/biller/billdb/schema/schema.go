@@ -62,7 +62,7 @@ func (d *Dialect) Expand(sql string) string { return d.types.Replace(sql) }
 // Create makes the tables of the present format, which has a number. A name that is already taken is an error: that table is someone else's.
 func (d *Dialect) Create(format int) string {
 	tables := strings.ReplaceAll(lastingTables+newColumns+newTables, "{replace}", "")
-	return d.Expand(tables) + d.tune + d.since3() + "; " + d.since4() + "; " + Since5() + "; " + d.Since6() +
+	return d.Expand(tables) + d.tune + d.since3() + "; " + d.since4() + "; " + Since5() + "; " + d.Since6() + "; " + d.Since7() +
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", format)
 }
 
@@ -108,7 +108,18 @@ func (d *Dialect) Since6() string {
 	if !d.hasPages {
 		return both
 	}
-	return both + "; " + pagesTable + ";" + passingTable() + d.pagedViews()
+	return both + "; " + pagesTable + ";" + d.pagedViews()
+}
+
+// Since7 is what format 8 adds and changes.
+func (d *Dialect) Since7() string {
+	statements := []string{
+		passingColumn,
+	}
+	if d.hasPages {
+		statements = append(statements, passingTable())
+	}
+	return d.Expand(strings.Join(statements, "; "))
 }
 
 // ShareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.

@@ -153,7 +153,7 @@ const cutoffColumns = `; ALTER TABLE windows ADD complete_through BIGINT NOT NUL
 	ALTER TABLE windows ADD passed TEXT NOT NULL DEFAULT '[]'; ALTER TABLE windows ADD late TEXT NOT NULL DEFAULT ''`
 
 const streamsTable = `CREATE TABLE page_streams (stream INTEGER PRIMARY KEY, writer TEXT NOT NULL DEFAULT '', sent BIGINT NOT NULL DEFAULT 0,
-	passing BIGINT NOT NULL DEFAULT 0, progress TEXT NOT NULL DEFAULT 'null');
+	progress TEXT NOT NULL DEFAULT 'null');
 INSERT INTO page_streams (stream) VALUES (0), (1), (2), (3), (4), (5), (6), (7); INSERT INTO row_counts VALUES ('page_streams', 8)`
 
 // pagesTable is only in PostgreSQL. See PagedSheet for its column sheet.
@@ -162,6 +162,11 @@ const pagesTable = `CREATE TABLE bill_pages (
 	PRIMARY KEY (window_start, batch, sheet, page));
 ALTER TABLE bill_pages ALTER data SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160);
 INSERT INTO row_counts (name) VALUES ('bill_pages')`
+
+// Format 8.
+
+// passingColumn counts those of a stream's pages that went to table passing_pages.
+const passingColumn = "ALTER TABLE page_streams ADD passing BIGINT NOT NULL DEFAULT 0"
 
 // Bins is how many partitions table passing_pages has.
 const Bins = 16
