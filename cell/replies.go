@@ -56,7 +56,6 @@ type Holder struct {
 	SecondsLeft   float64    `json:"seconds_left,omitzero"`
 	Remedy        string     `json:"remedy,omitzero"` // what ends the stall, with the command
 	Passed        bool       `json:"passed,omitzero"` // the cutoff has gone on without it
-	Labels        Labels     `json:"labels,omitzero"`
 	// Tenants is set, in Holders, if the producer is not healthy and holds only some tenants.
 	Tenants *HeldTenants `json:"tenants,omitzero"`
 }
@@ -137,7 +136,6 @@ type Host struct {
 	Cause     Cause      `json:"cause,omitzero"`
 	Detail    string     `json:"detail,omitzero"` // as in Holder, when one host is asked for
 	Remedy    string     `json:"remedy,omitzero"`
-	Labels    Labels     `json:"labels,omitzero"` // while it is in the minimum
 	// HostUp says that an agent of this host is in touch with the leader: under any epoch, welcomed or
 	// turned away. An adopter does not count. It is given while the producer is in the minimum.
 	HostUp bool `json:"host_up,omitzero"`

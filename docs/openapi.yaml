@@ -894,7 +894,6 @@ components:
           seconds_left: {type: number}
           remedy: {type: string}
           passed: {type: boolean, description: The cutoff has gone on without it.}
-          labels: {$ref: "#/components/schemas/Labels"}
           tenants:
             type: object
             description: In /v1/holders, the tenants that wait for a producer that is not healthy and holds only some.
@@ -1119,7 +1118,6 @@ components:
         said_at: {$ref: "#/components/schemas/Time"}
         running: {type: boolean, description: "In the list: it has registered in the last 10 s."}
         pins_retention: {type: boolean, description: "In the list: entries are kept only because it is behind."}
-    MachineLabels: {type: object, additionalProperties: {type: string}, description: "What the epoch's agent last gave as `--label`, until the epoch leaves."}
     Host:
       type: object
       required: [host, epoch, state, landed_seq, bound, connected]
@@ -1133,7 +1131,6 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         cause: {$ref: "#/components/schemas/Cause"}
         host_up: {type: boolean, description: "An agent of the host is in touch, under any epoch, even if it is turned away."}
-        labels: {$ref: "#/components/schemas/MachineLabels"}
         agent_version: {type: string, description: The release that a connected host runs.}
         journal: {type: string, description: "A digest of the id under which its journal enrolled. Only when one host is asked for, and until it has left."}
         branch_of: {type: integer, description: The epoch from which its journal went on.}
@@ -1161,7 +1158,7 @@ components:
         sizes: {type: object, maxProperties: 8, additionalProperties: {type: integer, format: int64, minimum: 0}}
         dimensions: {type: object, maxProperties: 8, additionalProperties: {type: string}}
         meters: {$ref: "#/components/schemas/Values"}
-        labels: {$ref: "#/components/schemas/MachineLabels"}
+        labels: {$ref: "#/components/schemas/Labels"}
         id: {type: string, maxLength: 128, description: "Unique among all the changes that the sandbox's name ever has. A change with `meters` needs it, and `dimensions`."}
         uptime:
           type: object

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -68,8 +67,6 @@ type Options struct {
 	AckTimeout time.Duration
 	// FenceAfter is the silence after which the cell drops this host. It needs AckLanded. Zero is 5 s, and the least is 1 s.
 	FenceAfter time.Duration
-	// Labels name this machine in the cell's status and to the rescuer, from level 3. See cell.NewLabels.
-	Labels cell.Labels
 	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
 	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
 	// those when it restarts, give a volume of its own.
@@ -129,7 +126,7 @@ func Open(o Options) (*Journal, error) {
 		Host: o.Host, Dir: o.Dir, Cell: o.Cell, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
 		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, LocalIDs: o.LocalIDs, Rejoin: o.Rejoin,
 		WitnessDirs: witnessDirs, WitnessPlaces: judgeWitnessDirs(&o, witnessDirs, log.Logger()), Net: net, Log: log.Logger(),
-		Grants: o.Grants, GrantIdle: o.GrantIdle, Ack: o.Ack, AckTimeout: o.AckTimeout, FenceAfter: o.FenceAfter, Labels: o.Labels,
+		Grants: o.Grants, GrantIdle: o.GrantIdle, Ack: o.Ack, AckTimeout: o.AckTimeout, FenceAfter: o.FenceAfter,
 	})
 	if err != nil {
 		return nil, err

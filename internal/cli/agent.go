@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -21,7 +20,6 @@ type agentCmd struct {
 	Dir  string `required:"" help:"The journal's directory." placeholder:"DIR"`
 	storeFlags
 	joinFlags
-	Label         []string      `help:"What names this machine in the cell's status and to the rescuer, such as zone=b. May be repeated." placeholder:"KEY=VALUE"`
 	Listen        string        `help:"A socket's path or a host:port (default: DIR/agent.sock)." placeholder:"ADDR"`
 	SocketGroup   string        `help:"A group that may use the socket or a loopback port, beside its owner." placeholder:"GROUP"`
 	MetricsListen string        `help:"Also serve metrics, health and status on this host:port." placeholder:"ADDR"`
@@ -64,9 +62,6 @@ type agentCmd struct {
 func (a *agentCmd) fenceAfter() time.Duration { return *cmp.Or(a.FenceAfter, new(time.Duration)) }
 
 func (a *agentCmd) checkFlags() error {
-	if _, err := cell.NewLabels(a.Label...); err != nil {
-		return usagef("--label: %v", err)
-	}
 	if a.GrantIdle <= 0 {
 		return usagef("--grant-idle must be above zero")
 	}
@@ -158,14 +153,13 @@ func (a *agentCmd) config(c *console) agent.Config {
 		}
 		return d
 	}
-	labels, _ := cell.NewLabels(a.Label...) // checkFlags has passed them
 	return agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Cell: a.Store.Name, Replicas: a.Store.Addrs, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
 			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit != stay,
 			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 			Grants: a.Grants, GrantIdle: a.GrantIdle, AllowVolatile: a.AllowVolatile,
-			Ack: a.Ack, AckTimeout: a.AckTimeout, FenceAfter: a.fenceAfter(), Labels: labels,
+			Ack: a.Ack, AckTimeout: a.AckTimeout, FenceAfter: a.fenceAfter(),
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen, Probes: a.probes,
 		RetireOnExit: a.RetireOnExit != stay, ForceRetire: a.RetireOnExit == retireByForce, RetireTimeout: a.RetireTimeout,

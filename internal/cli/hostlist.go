@@ -19,17 +19,9 @@ type hostListCmd struct {
 	Reason       []cell.Reason `enum:"healthy,unreachable,backlog,hold,clock,fenced,forked,damaged" help:"Only epochs with one of these reasons, as status gives them."`
 	Away         bool          `help:"Only epochs that are not connected."`
 	AgentVersion string        `help:"Only connected hosts that run this release." placeholder:"VERSION"`
-	Label        []string      `help:"Only hosts that have this label. May be repeated." placeholder:"KEY=VALUE"`
 	Names        bool          `xor:"form" help:"Print only HOST/EPOCH, as retire and declare-lost read it with --from."`
 	JSON         bool          `xor:"form" name:"json" help:"Print JSON."`
 	storeFlags
-}
-
-func (l *hostListCmd) checkFlags() error {
-	if _, err := cell.NewLabels(l.Label...); err != nil {
-		return usagef("--label: %v", err)
-	}
-	return nil
 }
 
 func (l *hostListCmd) Run(ctx context.Context, c *console) error {
@@ -53,8 +45,7 @@ func (l *hostListCmd) Run(ctx context.Context, c *console) error {
 }
 
 func (l *hostListCmd) leavesOut(h cell.Host) bool {
-	lacks := func(pair string) bool { return !slices.Contains(strings.Fields(string(h.Labels)), pair) }
-	return l.Away && h.Connected || slices.ContainsFunc(l.Label, lacks) ||
+	return l.Away && h.Connected ||
 		len(l.Reason) > 0 && !slices.Contains(l.Reason, h.Reason) ||
 		l.AgentVersion != "" && h.AgentVersion != l.AgentVersion
 }
@@ -81,14 +72,14 @@ func (f *storeFlags) listHosts(ctx context.Context, c *console, prefix string, s
 
 func printHosts(out io.Writer, hosts []cell.Host) error {
 	return printTable(out, func(table io.Writer) {
-		fmt.Fprint(table, "HOST\tEPOCH\tSTATE\tCONNECTED\tLANDED\tBOUND\tREASON\tVERSION\t\n")
+		fmt.Fprint(table, "HOST\tEPOCH\tSTATE\tCONNECTED\tLANDED\tBOUND\tREASON\tVERSION\n")
 		for _, h := range hosts {
 			connected := "no"
 			if h.Connected {
 				connected = "yes"
 			}
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n",
-				h.Host, h.Epoch, h.State, connected, h.LandedSeq, h.Bound, cmp.Or(h.Reason, "-"), cmp.Or(harmless(h.AgentVersion), "-"), harmless(string(h.Labels)))
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\t%s\t%s\n",
+				h.Host, h.Epoch, h.State, connected, h.LandedSeq, h.Bound, cmp.Or(h.Reason, "-"), cmp.Or(harmless(h.AgentVersion), "-"))
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/rescue"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -22,9 +21,6 @@ type rescueCmd struct {
 	Timeout time.Duration `default:"10m" help:"Kill a program that has run this long."`
 	AtOnce  int           `default:"8" help:"The most programs that run at once."`
 	MaxAway int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells. A host that has been rescued no longer counts."`
-	// ZoneLabel lets a lost zone be rescued with nobody paged, where --max-away would stop it. It is off because a zone that is
-	// only cut off looks the same. Turn it on once the program checks the machine. See journal/1781-rescuing-a-zone.md.
-	ZoneLabel string `help:"The key of the agents' --label that names their zone. One zone's hosts then do not count toward --max-away, while most hosts are up." placeholder:"KEY"`
 	// DeclareLost ends the stall of a destroyed disk with nobody paged; that gain was not measured. It is off because
 	// a program that is wrong gives up events for good. Turn it on when its inventory is certain of each epoch's disk.
 	// See journal/140-rescue.md and journal/bugs/bug-091-rescue-example-loses-intact-disk.md.
@@ -42,9 +38,6 @@ func (cmd *rescueCmd) checkFlags() error {
 		return usagef("--at-once must be from 1 to %d", maxRescuesAtOnce)
 	case cmd.MaxAway < 1:
 		return usagef("--max-away must be at least 1")
-	}
-	if _, err := cell.NewLabels(cmd.ZoneLabel + "=a"); err != nil && cmd.ZoneLabel != "" {
-		return usagef("--zone-label takes a label's key, such as zone")
 	}
 	if err := checkPositive("--after", cmd.After); err != nil {
 		return err
@@ -78,7 +71,7 @@ func (cmd *rescueCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := rescue.Config{
-		After: cmd.After, Program: cmd.Program, Timeout: cmd.Timeout, AtOnce: cmd.AtOnce, MaxAway: cmd.MaxAway, ZoneLabel: cmd.ZoneLabel,
+		After: cmd.After, Program: cmd.Program, Timeout: cmd.Timeout, AtOnce: cmd.AtOnce, MaxAway: cmd.MaxAway,
 		DeclareLost: cmd.DeclareLost, DryRun: cmd.DryRun, Net: network, Log: c.Log,
 	}
 	config.Cells = cmd.cells()

@@ -173,18 +173,11 @@ func printHolders(table io.Writer, holders []survey.Holder, host func(survey.Hol
 		if h.Passed {
 			h.Detail = strings.TrimSuffix("passed; "+h.Detail, "; ")
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", withLabels(host(h), h.Labels), h.Epoch, h.Bound, roughly(h.Behind), h.Reason, harmless(h.Detail))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", host(h), h.Epoch, h.Bound, roughly(h.Behind), h.Reason, harmless(h.Detail))
 	}
 	if len(holders) > maxRows {
 		fmt.Fprintf(table, "and %d more, which --json lists\n", len(holders)-maxRows)
 	}
-}
-
-func withLabels(name string, labels cell.Labels) string {
-	if labels == "" {
-		return name
-	}
-	return fmt.Sprintf("%s [%s]", name, harmless(string(labels)))
 }
 
 // printRemedies gives one for the first holder with each cause, as the others' are alike.

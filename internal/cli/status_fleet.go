@@ -230,6 +230,6 @@ func printFleet(table io.Writer, f survey.Fleet) {
 		if len(f.HeldBy) > 1 {
 			others = fmt.Sprintf(", and %d more", len(f.HeldBy)-1)
 		}
-		fmt.Fprintf(table, "Held by\t%s (%s, %s behind)%s\n", withLabels(holderName(first), first.Labels), first.Reason, roughly(first.Behind), others)
+		fmt.Fprintf(table, "Held by\t%s (%s, %s behind)%s\n", holderName(first), first.Reason, roughly(first.Behind), others)
 	}
 }

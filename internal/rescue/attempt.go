@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -54,11 +53,11 @@ var messages = map[outcome]string{
 }
 
 // attempt runs the program for one target, acts on its answer, and logs and counts the outcome.
-// env is added to the program's environment.
-func (r *Rescuer) attempt(ctx context.Context, t target, env []string) {
+// hostUp says that the target's host is running, under a later epoch.
+func (r *Rescuer) attempt(ctx context.Context, t target, hostUp bool) {
 	log := r.cfg.Log.With("cell", t.cell.name, "host", t.Host, "epoch", t.Epoch)
 	began := time.Now()
-	result, err := r.try(ctx, t, env, log)
+	result, err := r.try(ctx, t, hostUp, log)
 	if err != nil && ctx.Err() != nil {
 		return // the rescuer is stopping
 	}
@@ -71,11 +70,11 @@ func (r *Rescuer) attempt(ctx context.Context, t target, env []string) {
 	log.Info(messages[result])
 }
 
-func (r *Rescuer) try(ctx context.Context, t target, env []string, log *slog.Logger) (outcome, error) {
+func (r *Rescuer) try(ctx context.Context, t target, hostUp bool, log *slog.Logger) (outcome, error) {
 	if r.cfg.DryRun {
 		return dryRun, nil
 	}
-	e := r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending { return r.ask(ctx, t, env, log) })
+	e := r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending { return r.ask(ctx, t, hostUp, log) })
 	if e.outcome != "" {
 		return e.outcome, e.err
 	}
@@ -112,9 +111,9 @@ func (r *Rescuer) confirm(ctx context.Context, t target, a answer, action ending
 	return adopted, nil
 }
 
-func (r *Rescuer) ask(ctx context.Context, t target, env []string, log *slog.Logger) ending {
-	log.Info("running the program", "program", r.cfg.Program, "environment", strings.Join(env, " "))
-	printed, said, err := runProgram(ctx, r.cfg.Program, r.cfg.Timeout, env, t.cell.name, t.Host, fmt.Sprint(t.Epoch))
+func (r *Rescuer) ask(ctx context.Context, t target, hostUp bool, log *slog.Logger) ending {
+	log.Info("running the program", "program", r.cfg.Program, "host_up", hostUp)
+	printed, said, err := runProgram(ctx, r.cfg.Program, r.cfg.Timeout, hostUp, t.cell.name, t.Host, fmt.Sprint(t.Epoch))
 	if said != "" {
 		log.Info("the program wrote to its standard error", "text", said)
 	}

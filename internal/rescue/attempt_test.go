@@ -48,7 +48,7 @@ func TestBug1191ARescueThatTakesEffectAsItsTimeRunsOutIsReportedAsDone(t *testin
 		timeout *= 2
 		state.Store(cell.StateLive)
 		r := New(Config{Program: program, Timeout: timeout, DeclareLost: true, Net: network}, prometheus.NewRegistry())
-		if got, err := r.try(t.Context(), dead, nil, slog.New(slog.DiscardHandler)); got != declaredLost || err != nil {
+		if got, err := r.try(t.Context(), dead, false, slog.New(slog.DiscardHandler)); got != declaredLost || err != nil {
 			return fmt.Errorf("the outcome is %s: %w", got, err)
 		}
 		return nil

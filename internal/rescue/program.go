@@ -46,12 +46,12 @@ func (o *output) Write(p []byte) (int, error) {
 
 // runProgram returns what the program printed, and the end of its standard error. When the time is
 // up, the program is killed with all that it has started.
-func runProgram(ctx context.Context, program string, timeout time.Duration, env []string, args ...string) (printed *output, said string, err error) {
+func runProgram(ctx context.Context, program string, timeout time.Duration, hostUp bool, args ...string) (printed *output, said string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var stdout, stderr output
 	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.Env = append(cmd.Environ(), env...)
+	cmd.Env = append(cmd.Environ(), fmt.Sprintf("RESCUE_HOST_UP=%t", hostUp))
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

@@ -40,10 +40,9 @@ type Config struct {
 	Program     string        // is given the cell, the host and the epoch
 	Timeout     time.Duration // of the program, then of the adoption, and then of the check on that
 	AtOnce      int
-	MaxAway     int    // with more hosts away, in all the cells, no program is started
-	ZoneLabel   string // if set, the hosts that share one value of this label do not count, as long as most hosts are up
-	DeclareLost bool   // believe a program that says a disk is destroyed
-	DryRun      bool   // log each run of the program instead
+	MaxAway     int  // with more hosts away, in all the cells, no program is started
+	DeclareLost bool // believe a program that says a disk is destroyed
+	DryRun      bool // log each run of the program instead
 
 	Net   *link.Net   // as an operator
 	Clock clock.Clock // for adopted journals
@@ -120,7 +119,7 @@ func (r *Rescuer) Run(ctx context.Context) {
 			for _, t := range away.take(r.cfg.AtOnce - running) {
 				running++
 				attempts.Go(func() {
-					r.attempt(ctx, t, view.environment(t))
+					r.attempt(ctx, t, view.up[t.machine()])
 					ended <- t
 				})
 			}
@@ -145,21 +144,10 @@ func (r *Rescuer) judge(v view, err error) standing {
 		return standing{sameName, err}
 	case err != nil:
 		return standing{noLeader, fmt.Errorf("a cell has no leader, or cannot be asked: %w", err)}
-	case len(v.away) <= r.cfg.MaxAway:
-		return standing{}
+	case len(v.away) > r.cfg.MaxAway:
+		return standing{tooManyAway, fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", len(v.away), r.cfg.MaxAway)}
 	}
-	why := fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", len(v.away), r.cfg.MaxAway)
-	switch zone, inZone := v.worstZone(r.cfg.ZoneLabel); {
-	case r.cfg.ZoneLabel == "":
-		why = fmt.Errorf("%w; --zone-label would allow for a zone that is down", why)
-	case len(v.away) >= len(v.up):
-		why = fmt.Errorf("%w; only %d are up", why, len(v.up))
-	case len(v.away)-inZone > r.cfg.MaxAway:
-		why = fmt.Errorf("%w; %d of them are outside the worst zone, %q", why, len(v.away)-inZone, zone)
-	default:
-		return standing{}
-	}
-	return standing{tooManyAway, why}
+	return standing{}
 }
 
 // report publishes a standing, and logs it if its cause is new.

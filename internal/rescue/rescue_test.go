@@ -163,32 +163,3 @@ func TestBug2071AReinstalledHostIsCalledDownOnlyAfterItsOwnWait(t *testing.T) {
 		}
 	}
 }
-
-func TestOneZoneMayBeAwayWhileMostHostsAreUp(t *testing.T) {
-	// Each letter is a host of that zone, which is away if it is a capital. A question mark is one with no label that is away.
-	for hosts, want := range map[string]restraint{
-		"AAAbbbccc":  unrestrained,
-		"AAABbbccc":  unrestrained,
-		"AAAbbbcc?":  unrestrained,
-		"AAABBbcccc": tooManyAway,
-		"???bbbccc":  tooManyAway,
-		"AAAbbb":     tooManyAway,
-	} {
-		var producers []cell.Host
-		for i, zone := range hosts {
-			h := cell.Host{Producer: event.Producer{Host: fmt.Sprint(i), Epoch: 1}, State: cell.StateLive, HostUp: zone >= 'a'}
-			if zone != '?' {
-				h.Labels = cell.Labels("rack=1 zone=" + strings.ToLower(string(zone)))
-			}
-			producers = append(producers, h)
-		}
-		v := newView()
-		v.add(nil, producers)
-		if got := (&Rescuer{cfg: Config{MaxAway: 1, ZoneLabel: "zone"}}).judge(v, nil); got.cause != want {
-			t.Errorf("%s: %+v", hosts, got)
-		}
-		if got := (&Rescuer{cfg: Config{MaxAway: 1}}).judge(v, nil); got.cause != tooManyAway {
-			t.Errorf("%s, with no --zone-label: %+v", hosts, got)
-		}
-	}
-}

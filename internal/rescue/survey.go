@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,8 +49,6 @@ type view struct {
 	away, up map[machine]bool
 	// traces has what each host has left in its cell.
 	traces map[machine]trace
-	// labels has those of the absent producers.
-	labels map[target]cell.Labels
 }
 
 // trace rises only if its host has been in touch, under whichever epoch.
@@ -61,10 +58,7 @@ type trace struct {
 }
 
 func newView() view {
-	return view{
-		absent: map[target]event.Time{}, away: map[machine]bool{}, up: map[machine]bool{},
-		traces: map[machine]trace{}, labels: map[target]cell.Labels{},
-	}
+	return view{absent: map[target]event.Time{}, away: map[machine]bool{}, up: map[machine]bool{}, traces: map[machine]trace{}}
 }
 
 // survey asks all the cells at once, and fails if any does not answer.
@@ -113,41 +107,15 @@ func (v *view) add(c *watchedCell, producers []cell.Host) {
 		}
 	}
 	for _, p := range producers {
-		switch t := (target{c, p.Producer}); {
+		switch {
 		case !inMinimum(p):
 		case p.Epoch < running[p.Host] && isLeftBehind(p):
-			v.absent[t], v.labels[t] = p.Bound, p.Labels
+			v.absent[target{c, p.Producer}] = p.Bound
 		case !inTouch[p.Host]:
-			v.absent[t], v.labels[t], v.away[t.machine()] = p.Bound, p.Labels, true
+			v.absent[target{c, p.Producer}] = p.Bound
+			v.away[machine{c, p.Host}] = true
 		}
 	}
-}
-
-// worstZone returns the value of a label that the most hosts which are away have, and their number.
-func (v *view) worstZone(key string) (worst string, away int) {
-	hosts := map[string]map[machine]bool{}
-	for t, labels := range v.labels {
-		zone := labels.Get(key)
-		if zone == "" || !v.away[t.machine()] {
-			continue
-		}
-		if hosts[zone] == nil {
-			hosts[zone] = map[machine]bool{}
-		}
-		if hosts[zone][t.machine()] = true; len(hosts[zone]) > away {
-			worst, away = zone, len(hosts[zone])
-		}
-	}
-	return worst, away
-}
-
-// environment is what the program is told of a target, beside its arguments.
-func (v *view) environment(t target) []string {
-	env := []string{fmt.Sprint("RESCUE_HOST_UP=", v.up[t.machine()]), fmt.Sprint("RESCUE_HOSTS_AWAY=", len(v.away))}
-	for key, value := range v.labels[t].All() {
-		env = append(env, "RESCUE_LABEL_"+strings.ToUpper(key)+"="+value)
-	}
-	return env
 }
 
 // isThere includes a producer whose welcome waits for a slow store, and one that is turned away.

@@ -40,7 +40,7 @@ func BenchmarkZone(b *testing.B) {
 		config := func(zone string, i int) producer.Config {
 			name := fmt.Sprint(zone, i)
 			return producer.Config{
-				Host: name, Dir: filepath.Join(dir, name), Labels: cell.Labels("zone=" + zone), Cell: celltest.Name, Replicas: c.Addrs,
+				Host: name, Dir: filepath.Join(dir, name), Cell: celltest.Name, Replicas: c.Addrs,
 				Net: network, Clock: clock.System{}, WitnessDirs: disk.WitnessDirs(dir, ""), WitnessPlaces: producer.AdoptersPlaces(dir, ""),
 			}
 		}
@@ -66,7 +66,7 @@ func BenchmarkZone(b *testing.B) {
 		testkit.Check(b, os.WriteFile(program, fmt.Appendf(nil, "#!/bin/sh\necho '{\"stopped\": true, \"dir\": \"%s/'$2'\"}'\n", dir), 0o700))
 		r := New(Config{
 			Cells: []roster.Target{{Name: celltest.Name, Addrs: c.Addrs}}, After: 4 * time.Second, Program: program, Timeout: time.Minute,
-			AtOnce: 64, MaxAway: 100, ZoneLabel: "zone", Net: network, Log: slog.New(slog.NewTextHandler(b.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+			AtOnce: 64, MaxAway: *zoneHosts, Net: network, Log: slog.New(slog.NewTextHandler(b.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		}, prometheus.NewRegistry())
 
 		b.StartTimer()

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -28,7 +27,6 @@ type Config struct {
 	Dir       string
 	Cell      string // as in host.Options
 	Replicas  []string
-	Labels    cell.Labels
 	Grace     time.Duration // negative for none
 	MaxSkew   time.Duration
 	Keep      time.Duration // negative for none
@@ -71,7 +69,7 @@ func (c *Config) complete() error {
 	case c.MaxLate != 0 && c.MaxLate < journal.MinMaxLate:
 		return fmt.Errorf("ids must be remembered for at least %v, not %v", journal.MinMaxLate, c.MaxLate)
 	}
-	if err := errors.Join(c.completeAck(), c.Labels.Check()); err != nil {
+	if err := c.completeAck(); err != nil {
 		return err
 	}
 	if err := disk.CheckOutside(c.Dir, c.WitnessDirs); err != nil {

@@ -146,7 +146,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		Jitter: rand.N[time.Duration], IdleTo: p.idle.has, FenceAfter: cfg.FenceAfter,
 		OnFault: func(err error) {
 			cfg.Log.Error("a batch goes in an ordinary block, because of a bug: please report it", "error", err)
-		}, Labels: cfg.Labels,
+		},
 	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)

@@ -77,9 +77,6 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
 	}
-	if !s.opt.Adopt {
-		hello.Labels = new(string(s.opt.Labels))
-	}
 	for _, run := range state.Forked {
 		hello.ForkedRuns = append(hello.ForkedRuns, uint64(run))
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/compare"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -38,7 +37,6 @@ var ErrReconnect = errors.New("a new handshake is needed")
 type Options struct {
 	Cell     string // the name of the cell in which a new journal enrols
 	Replicas []string
-	Labels   cell.Labels
 	Adopt    bool // fence and seal the journal
 	// FenceReason goes into the notice of an adopter's fence.
 	FenceReason string

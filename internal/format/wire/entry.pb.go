@@ -1125,7 +1125,6 @@ type Naming struct {
 	Droppable *Droppable `protobuf:"bytes,12,opt,name=droppable,proto3" json:"droppable,omitempty"`
 	// From level 3: runs that the journal has found to have gone on in two machines. A naming with none leaves them as they were.
 	ForkedRuns    []uint64 `protobuf:"fixed64,13,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"`
-	Labels        *string  `protobuf:"bytes,20,opt,name=labels,proto3,oneof" json:"labels,omitempty"` // from level 3: a cell.Labels. If it is absent, they stay as they were.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,13 +1220,6 @@ func (x *Naming) GetForkedRuns() []uint64 {
 		return x.ForkedRuns
 	}
 	return nil
-}
-
-func (x *Naming) GetLabels() string {
-	if x != nil && x.Labels != nil {
-		return *x.Labels
-	}
-	return ""
 }
 
 // Droppable says that an epoch's journal confirms events only once they have landed, and that all which it had confirmed has landed.
@@ -2754,7 +2746,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
 	"\tRunRanges\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xcc\x02\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xa4\x02\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
@@ -2766,9 +2758,7 @@ const file_entry_proto_rawDesc = "" +
 	"\aby_copy\x18\v \x01(\bR\x06byCopy\x121\n" +
 	"\tdroppable\x18\f \x01(\v2\x13.plimsoll.DroppableR\tdroppable\x12\x1f\n" +
 	"\vforked_runs\x18\r \x03(\x06R\n" +
-	"forkedRuns\x12\x1b\n" +
-	"\x06labels\x18\x14 \x01(\tH\x00R\x06labels\x88\x01\x01B\t\n" +
-	"\a_labels\"E\n" +
+	"forkedRuns\"E\n" +
 	"\tDroppable\x12$\n" +
 	"\x0efence_after_ms\x18\x01 \x01(\rR\ffenceAfterMs\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\"\xb5\x01\n" +
@@ -2999,7 +2989,6 @@ func file_entry_proto_init() {
 		return
 	}
 	file_grants_proto_init()
-	file_entry_proto_msgTypes[11].OneofWrappers = []any{}
 	file_entry_proto_msgTypes[15].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),

@@ -483,7 +483,6 @@ type Hello struct {
 	Recalled      []*EpochLanded `protobuf:"bytes,91,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	ForkedRuns    []uint64       `protobuf:"fixed64,92,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"` // as in Naming
 	MayInherit    bool           `protobuf:"varint,93,opt,name=may_inherit,json=mayInherit,proto3" json:"may_inherit,omitempty"`         // the journal is a copy, and waits for a welcome as heir
-	Labels        *string        `protobuf:"bytes,100,opt,name=labels,proto3,oneof" json:"labels,omitempty"`                             // a cell.Labels; absent from an adopter, which is on another machine
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,13 +655,6 @@ func (x *Hello) GetMayInherit() bool {
 		return x.MayInherit
 	}
 	return false
-}
-
-func (x *Hello) GetLabels() string {
-	if x != nil && x.Labels != nil {
-		return *x.Labels
-	}
-	return ""
 }
 
 type JournalEpoch struct {
@@ -2608,7 +2600,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xa9\x05\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\x81\x05\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2632,9 +2624,7 @@ const file_ship_proto_rawDesc = "" +
 	"\vforked_runs\x18\\ \x03(\x06R\n" +
 	"forkedRuns\x12\x1f\n" +
 	"\vmay_inherit\x18] \x01(\bR\n" +
-	"mayInherit\x12\x1b\n" +
-	"\x06labels\x18d \x01(\tH\x00R\x06labels\x88\x01\x01B\t\n" +
-	"\a_labelsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
+	"mayInheritJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2968,7 +2958,6 @@ func file_ship_proto_init() {
 	file_entry_proto_init()
 	file_grants_proto_init()
 	file_relay_proto_init()
-	file_ship_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

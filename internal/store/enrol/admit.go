@@ -271,9 +271,9 @@ func (a *admission) rename(c *claim, n *wire.Naming) {
 	p := c.producer
 	tail := c.table.From(p.Seq)
 	n.Droppable = a.offer(c).Terms(a.draft, p.Seq)
-	n.ForkedRuns, n.Labels = a.forkedRuns(), a.newLabels(p.Labels)
+	n.ForkedRuns = a.forkedRuns()
 	sameNames := slices.Equal(tail, p.Runs.From(p.Seq)) && (len(n.ForkedRuns) == 0 || slices.Equal(n.ForkedRuns, p.ForkedRuns))
-	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && sameNames && n.Labels == nil && a.hello.MaxSkewMs <= p.MaxSkewMS {
+	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && sameNames && a.hello.MaxSkewMs <= p.MaxSkewMS {
 		return
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
@@ -287,14 +287,6 @@ func (a *admission) forkedRuns() []uint64 {
 		return nil
 	}
 	return a.hello.ForkedRuns
-}
-
-// newLabels returns the hello's labels if the ledger is to keep them in place of those that it has, or nil.
-func (a *admission) newLabels(had cell.Labels) *string {
-	if a.draft.Head.Level() < cell.ThirdLevel || cell.Labels(a.hello.GetLabels()) == had {
-		return nil
-	}
-	return a.hello.Labels
 }
 
 // reach is the last event that a journal may land under an epoch which it does not own.

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -115,5 +114,5 @@ func CheckHello(h *wire.Hello, id consensus.Identity) error {
 	case h.CellId != id.Cell && (h.CellId != 0 || h.Epochs[0].Epoch != 0):
 		return fmt.Errorf("the journal belongs to the cell with id %d, and this is cell %q, with id %d", h.CellId, id.Name, id.Cell)
 	}
-	return errors.Join(event.CheckHost(h.Host), cell.Labels(h.GetLabels()).Check())
+	return event.CheckHost(h.Host)
 }

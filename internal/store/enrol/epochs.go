@@ -160,10 +160,7 @@ func (a *admission) notice(c *claim, epoch event.Epoch, floor event.Time) *wire.
 	return &wire.Notice{
 		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: a.hello.Host, Epoch: uint32(epoch), JournalId: c.JournalId,
 		Floor: int64(floor), Branch: c.Branch,
-		Naming: &wire.Naming{
-			Runs: c.table.From(0).Wire(), MaxSkewMs: a.hello.MaxSkewMs, Droppable: a.offer(c).Terms(a.draft, 0),
-			ForkedRuns: a.forkedRuns(), Labels: a.newLabels(""),
-		},
+		Naming: &wire.Naming{Runs: c.table.From(0).Wire(), MaxSkewMs: a.hello.MaxSkewMs, Droppable: a.offer(c).Terms(a.draft, 0), ForkedRuns: a.forkedRuns()},
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -32,8 +31,6 @@ type naming struct {
 	Droppable *wire.Droppable
 	// ForkedRuns have gone on in two machines, so one of their names may stand for two events.
 	ForkedRuns []uint64
-	// Labels is what the epoch's agent last said of its machine.
-	Labels cell.Labels
 }
 
 // Landed is the names of the events that have landed under p.
@@ -74,13 +71,8 @@ func (l *Ledger) Name(n *wire.Naming) error {
 	if len(forked) == 0 {
 		forked = p.ForkedRuns
 	}
-	labels := p.Labels
-	if n.Labels != nil {
-		labels = cell.Labels(*n.Labels)
-	}
 	p.naming = naming{
 		Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs), Droppable: droppable, ForkedRuns: forked,
-		Labels: labels,
 	}
 	l.findLimit(p)
 	return nil
@@ -95,18 +87,13 @@ func namingOf(n *wire.Naming, journalID []byte) (naming, error) {
 	table, err := runs.TableOf(n.Runs)
 	return naming{
 		Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs, ByCopy: n.ByCopy, Droppable: n.Droppable, ForkedRuns: n.ForkedRuns,
-		Labels: cell.Labels(n.GetLabels()),
 	}, err
 }
 
 func (n naming) wire() *wire.Naming {
-	stored := &wire.Naming{
+	return &wire.Naming{
 		Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS, ByCopy: n.ByCopy, Droppable: n.Droppable, ForkedRuns: n.ForkedRuns,
 	}
-	if n.Labels != "" {
-		stored.Labels = new(string(n.Labels))
-	}
-	return stored
 }
 
 func (l *Ledger) findLimit(p *Producer) {

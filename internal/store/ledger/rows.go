@@ -37,13 +37,10 @@ func producerOf(p *wire.LedgerProducer) (*Producer, error) {
 	}, nil
 }
 
-// row encodes a producer that has left. It has no labels, since such rows are kept for ever.
+// row encodes a producer that has left.
 func (p *Producer) row() departed.Row {
 	stored := p.stored()
-	stored.Enrolled, stored.Naming.Labels = proto.CloneOf(p.Enrolled), nil
-	if first := stored.Enrolled.Naming; first != nil {
-		first.Labels = nil
-	}
+	stored.Enrolled = proto.CloneOf(p.Enrolled)
 	return intoRow(stored)
 }
 

@@ -31,7 +31,7 @@ func (v *View) Explain(p *ledger.Producer) cell.Holder {
 		}
 		return h
 	}
-	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: c.Since, Detail: c.Detail, Labels: p.Labels}
+	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: c.Since, Detail: c.Detail}
 	blame(&h, v.causeOf(c))
 	if c.Backlog || h.Reason == cell.Backlog {
 		h.BacklogEvents = c.Unlanded
@@ -110,7 +110,7 @@ func (v *View) keptWaiting(p *ledger.Producer) bool {
 
 // explainAbsence explains a producer that is not connected. A fork or damage shows in the host's later epochs.
 func (v *View) explainAbsence(p *ledger.Producer) cell.Holder {
-	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound, Labels: p.Labels}
+	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound}
 	blame(&h, cell.CauseAbsent)
 	h.Since = cmp.Or(v.Leader.LastHeard(p.Producer), h.Since)
 	if limit := v.Applied.FenceAfter(p); limit > 0 {

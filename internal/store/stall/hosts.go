@@ -94,7 +94,7 @@ func rowOf(p *ledger.Producer) cell.Host {
 // thousands of hosts they would be most of the reply.
 func (v *View) describe(p *ledger.Producer, withWords bool) cell.Host {
 	h, why := rowOf(p), v.Explain(p)
-	h.Reason, h.Cause, h.HostUp, h.Labels = why.Reason, why.Cause, v.hostIsUp(p.Host), p.Labels
+	h.Reason, h.Cause, h.HostUp = why.Reason, why.Cause, v.hostIsUp(p.Host)
 	if c, ok := v.Leader.Connection(p.Producer, v.Now); ok {
 		h.Connected, h.AgentVersion = true, c.AgentVersion
 	}

@@ -1,6 +1,6 @@
 // Asks the public API. Each part of the page asks by itself, and knows when its answer is stale.
 
-/** @typedef {{host: string, epoch: number, bound: string, labels?: Record<string, string>}} Producer */
+/** @typedef {{host: string, epoch: number, bound: string}} Producer */
 /** @typedef {{reason?: string, cause?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number, passed?: boolean}} Explanation */
 /** @typedef {Producer & Explanation & {reason: string, since?: string, tenants?: {count: number, names: string[]}}} Holder */
 /** @typedef {Producer & Explanation & {state: string, landed_seq: number}} Host */

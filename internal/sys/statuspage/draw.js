@@ -20,8 +20,6 @@ export const clock = (time) => `${new Date(time).toISOString().slice(0, 19).repl
 export const secondsBetween = (from, to) => (Date.parse(to) - Date.parse(from)) / 1000;
 /** @type {(p: {host: string, epoch: number}) => string} */
 export const name = (p) => `${p.host}/${p.epoch}`;
-/** A name, with any labels of its machine. @type {(p: {host: string, epoch: number, labels?: Record<string, string>}) => string} */
-export const labelled = (p) => (p.labels ? `${name(p)} [${Object.entries(p.labels).map((pair) => pair.join("=")).join(" ")}]` : name(p));
 /** @type {(text: string | undefined) => string} */
 export const sentence = (text) => (text ? `${text[0].toUpperCase()}${text.slice(1)}.` : "");
 /** @type {(replica: string) => string} */

@@ -1,7 +1,7 @@
 // Draws the fleet's page from a biller's /v1/fleet. If that goes stale, the page loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, dropLines, fill, fillList, labelled, lossLines, pageOf, passedHosts, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
+import { advice, byId, clock, count, dropLines, fill, fillList, lossLines, name, pageOf, passedHosts, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
 import { cellName, closable, closableIn, closesAtCutoff, lagOf, ofCell, ofDropped, problemsOfFleet, unprovenWindow } from "./fleet-problems.js";
 import { answers, serves } from "./problems.js";
 import { showTenants } from "./tenants.js";
@@ -108,7 +108,7 @@ function showHolders(f) {
   if (firstRow >= held_by.length) firstRow = 0;
   const rows = held_by.slice(firstRow, firstRow + PAGE_ROWS);
   fill("holders", rows.map((h) => [
-    labelled(h),
+    name(h),
     h.cause === "recovery_unconfirmed" ? "unconfirmed" : h.reason,
     { text: h.cell },
     span(Math.max(0, secondsBetween(h.bound, cells.find((c) => c.cell === h.cell)?.cell_clock ?? h.bound))),

@@ -1,7 +1,7 @@
 // The grid of hosts, and the search among them.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, fill, fillList, labelled, name, put, resize } from "./draw.js";
+import { advice, byId, clock, count, fill, fillList, name, put, resize } from "./draw.js";
 
 /** @typedef {import("./api.js").Holder} Holder */
 /** @typedef {import("./api.js").Host} Host */
@@ -54,7 +54,7 @@ function showGrid({ hosts, counts }) {
 /** A state or a cause finds only the hosts that have it, whatever the others are named. @type {(hosts: Host[], text: string) => Host[]} */
 function matching(hosts, text) {
   const inState = hosts.filter((h) => condition(h) === text || h.cause === text);
-  return inState.length > 0 || STATES.includes(text) ? inState : hosts.filter((h) => labelled(h).toLowerCase().includes(text));
+  return inState.length > 0 || STATES.includes(text) ? inState : hosts.filter((h) => name(h).toLowerCase().includes(text));
 }
 
 /** @type {(present: Host[], holders: Holder[]) => void} */
@@ -71,7 +71,7 @@ function showMatches(present, holders) {
   unexplained = rows.filter((h) => h.cause && !held.has(name(h)));
   fill("matches", rows.map((h) => {
     const why = held.get(name(h)) ?? explained.get(name(h)) ?? h;
-    return [labelled(h), condition(h), count(h.landed_seq), clock(h.bound), advice(why)];
+    return [name(h), condition(h), count(h.landed_seq), clock(h.bound), advice(why)];
   }));
   const range = matches.length > PAGE_ROWS ? `${firstRow + 1} to ${firstRow + rows.length} of ` : "";
   const inState = STATES.includes(text.toLowerCase()) ? ` in the state ${text.toLowerCase()}` : "";

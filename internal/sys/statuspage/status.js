@@ -2,7 +2,7 @@
 // stale loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, fill, fillList, labelled, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
+import { advice, byId, clock, count, fill, fillList, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
 import { listenForSearches, search, showHosts } from "./hosts.js";
 import { answers, byCause, isBehind, isBiller, problems, silentBillers } from "./problems.js";
 import { showTenants } from "./tenants.js";
@@ -135,7 +135,7 @@ function showWatermark(w) {
 function showHolders({ held_by, cell_clock }) {
   const groups = byCause(held_by, parts.hosts.answer?.hosts ?? []).filter(({ first }) => first.cause || first === held_by[0]);
   fill("holders", groups.map(({ first, all }) => [
-    first.cause && all > 1 ? { text: `${labelled(first)} and ${count(all - 1)} more`, finds: first.cause } : labelled(first),
+    first.cause && all > 1 ? { text: `${name(first)} and ${count(all - 1)} more`, finds: first.cause } : name(first),
     first.cause === "recovery_unconfirmed" ? "unconfirmed" : first.reason,
     span(Math.max(0, secondsBetween(first.bound, cell_clock))),
     first.since ? clock(first.since) : "",

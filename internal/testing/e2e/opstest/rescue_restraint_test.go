@@ -82,33 +82,3 @@ func TestADiskThatHangsCostsTheRescuerOneTimeout(t *testing.T) {
 	l.awaitMetric(r.metrics, "plimsoll_rescue_unresolved_producers", 1)
 	testkit.Check(t, r.end(syscall.SIGTERM))
 }
-
-func TestLabelsNameADeadMachineInTheStatusAndToTheRescuerOfItsZone(t *testing.T) {
-	l := newLab(t)
-	var machines []*machine
-	for i, zone := range "aabbb" {
-		machines = append(machines, l.machine(fmt.Sprint("h", i)).boot(l.store, "--label", "zone="+string(zone), "--label", "machine=old"))
-	}
-	labelled := func(pair string) func() string {
-		return func() string {
-			return "<" + l.run("host", "list", "--store", l.store, "--label", pair, "--names") + ">"
-		}
-	}
-	_ = machines[0].end(syscall.SIGKILL) // its disk moves to another machine
-	machines[0].boot(l.store, "--label", "zone=a,machine=i-0")
-	l.await("<h0/1\n>", labelled("machine=i-0"))
-	_ = machines[4].end(syscall.SIGKILL)
-	machines[4].boot(l.store)
-	l.await("<h2/1\nh3/1\n>", labelled("zone=b"))
-
-	for _, m := range machines[:2] {
-		_ = m.end(syscall.SIGKILL)
-	}
-	l.await("h0 [machine=i-0 zone=a]", func() string { return l.run("status", "--store", l.store) })
-	program := l.writeProgram("program", `echo "$2 is $RESCUE_LABEL_MACHINE in $RESCUE_LABEL_ZONE" >>calls`+"\n"+`case $2 in h[01]) `+ownDisk+";; esac")
-	l.await("--zone-label would allow", l.rescuer(program, "--max-away", "1", "--dry-run").output)
-	l.rescuer(program, "--max-away", "1", "--zone-label", "zone")
-	l.await("h0 is i-0 in a", l.calls)
-	l.await("h1 is old in a", l.calls)
-	l.await("<>", labelled("zone=a"))
-}
