@@ -80,7 +80,7 @@ type Row struct {
 	Amounts
 	Lines []Line // at least one
 	// Adjustments are the corrections that the tenant's Rows for this window include. Part 0 has them all.
-	// They are filled in only on request.
+	// GET /v1/bills leaves them out.
 	Adjustments []Adjustment
 }
 

@@ -17,12 +17,6 @@ type UsageQuery struct {
 	// Without To, it lasts up to the present.
 	From, To event.Time
 	By       Breakdown
-	// Period is a month such as "2027-01", or a day, in place of From and To.
-	Period string
-	// TZ is the time zone of Period and ByDay, such as "Europe/Berlin". The default is UTC.
-	TZ string
-	// GroupBy names the dimensions that the lines keep. Lines that agree in those are added up. By default they keep all.
-	GroupBy []string
 	// Cursor and Limit page through BySandbox. A Limit of 0 means 1,000.
 	Cursor string
 	Limit  int
@@ -34,7 +28,6 @@ type Breakdown string
 // The breakdowns.
 const (
 	ByWindow  Breakdown = "window"  // fills Usage.Windows
-	ByDay     Breakdown = "day"     // fills Usage.Days
 	BySandbox Breakdown = "sandbox" // fills Usage.Sandboxes
 )
 
@@ -66,23 +59,16 @@ type Usage struct {
 
 	// Windows has those in which the tenant has a row, in order.
 	Windows []WindowUsage `json:"windows,omitzero"`
-	// Days has those in which the tenant has a row, in order. Together they are Closed plus Open.
-	Days []DayUsage `json:"days,omitzero"`
 
-	// Sandboxes is a page of those that ran or had meters in the range before SandboxesAsOf, in no useful order.
+	// Sandboxes is a page of those that ran in the range before SandboxesAsOf, in no useful order.
 	// Cursor asks for the next page, and is empty on the last. Any page may be short or empty.
 	Sandboxes     []SandboxUsage `json:"sandboxes,omitzero"`
 	SandboxesAsOf event.Time     `json:"sandboxes_as_of,omitzero"`
 	Cursor        string         `json:"cursor,omitzero"`
-	// MetersOmitted, if set, says why this page's Sandboxes lack their meters.
-	MetersOmitted string `json:"meters_omitted,omitzero"`
 }
 
 // MaxUsageLines is the most lines that a Total has.
 const MaxUsageLines = 10_000
-
-// MaxDayLines is the most that the Total of a day has.
-const MaxDayLines = 1000
 
 // Total is the sum of some rows.
 type Total struct {
@@ -109,40 +95,7 @@ type WindowUsage struct {
 	Amounts
 }
 
-// DayUsage is the sum of a tenant's rows in one day.
-type DayUsage struct {
-	Day string `json:"day"` // such as 2027-01-31
-	// Start and End are the day's, or the range's where that has only a part of the day.
-	Start  event.Time `json:"start"`
-	End    event.Time `json:"end"`
-	Closed bool       `json:"closed"` // whether all its windows are
-	Total  Total      `json:"total"`
-}
-
-// TenantsQuery is a request of GET /v1/usage/tenants.
-type TenantsQuery struct {
-	From event.Time // the end of a window
-	// Min is AMOUNT:N, such as "running_us:3600000000", "values.tokens:1000000" or "sizes_us.gpu:1".
-	Min    string
-	Cursor string
-}
-
-// TenantsUsage is a page of the tenants that have used at least some amount, in no useful order.
-// Cursor asks for the next page, and is empty on the last. Any page may be short or empty.
-type TenantsUsage struct {
-	Tenants       []TenantUsage `json:"tenants"`
-	Cursor        string        `json:"cursor,omitzero"`
-	LeftOutBefore event.Time    `json:"left_out_before,omitzero"` // as in Usage
-}
-
-// TenantUsage is a Usage's Closed plus its Open, and so an estimate.
-type TenantUsage struct {
-	Tenant string
-	AsOf   event.Time
-	Amounts
-}
-
-// SandboxUsage is what is charged for one sandbox. The one with no name has the meters of the events that name none.
+// SandboxUsage is the time that is charged for one sandbox. It has no meters.
 type SandboxUsage struct {
 	Sandbox string
 	Amounts
@@ -207,24 +160,5 @@ func (s *SandboxUsage) UnmarshalJSON(text []byte) error {
 	}
 	err := json.Unmarshal(text, &read)
 	*s = SandboxUsage{Sandbox: read.Sandbox, Amounts: read.amounts()}
-	return err
-}
-
-// MarshalJSON implements json.Marshaler.
-func (t TenantUsage) MarshalJSON() ([]byte, error) {
-	text := exactjson.AppendString([]byte(`{"tenant":`), t.Tenant)
-	text, _ = t.AsOf.AppendText(append(text, `,"as_of":"`...)) // it has no error
-	return append(t.appendMembers(append(text, '"')), '}'), nil
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (t *TenantUsage) UnmarshalJSON(text []byte) error {
-	var read struct {
-		Tenant string     `json:"tenant"`
-		AsOf   event.Time `json:"as_of"`
-		jsonAmounts
-	}
-	err := json.Unmarshal(text, &read)
-	*t = TenantUsage{Tenant: read.Tenant, AsOf: read.AsOf, Amounts: read.amounts()}
 	return err
 }

@@ -628,7 +628,6 @@ paths:
         - {name: cursor, in: query, description: "That of the last page. Without it, the first row.", schema: {type: string}}
         - {name: limit, in: query, description: "The most rows, and the most windows. More than 50,000 counts as that.", schema: {type: integer, minimum: 1, default: 10000}}
         - {name: wait, in: query, description: "How long to wait for a row or a window, up to 5m.", schema: {$ref: "#/components/schemas/Duration"}}
-        - {name: adjustments, in: query, description: Adds each row's `adjustments`., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: After a database failover, rows may repeat under their ids. 410 `cursor_diverged` says that rows before the cursor may have changed.
@@ -643,47 +642,13 @@ paths:
         - {name: tenant, in: query, required: true, schema: {type: string}}
         - {name: from, in: query, description: "The end of a window. Without it, the range begins at `closed_through`.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: "The end of a window. Without it, the range ends at `as_of`.", schema: {$ref: "#/components/schemas/Time"}}
-        - {name: by, in: query, description: "Adds `windows`, `days`, or a page of `sandboxes`.", schema: {type: string, enum: [window, day, sandbox]}}
-        - {name: period, in: query, description: "A month such as `2027-01`, or a day, in place of `from` and `to`.", schema: {type: string}}
-        - {name: tz, in: query, description: "The time zone of the period and the days, such as `Europe/Berlin`. The default is UTC.", schema: {type: string}}
-        - {name: group_by, in: query, description: "The dimensions that the lines keep, with commas between their names.", schema: {type: string}}
+        - {name: by, in: query, description: "Adds `windows`, or a page of `sandboxes`.", schema: {type: string, enum: [window, sandbox]}}
         - {name: cursor, in: query, description: That of the last page of sandboxes., schema: {type: string}}
         - {name: limit, in: query, description: "The most sandboxes. More than 10,000 counts as that.", schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: "`closed` is final and `open` is an estimate. They meet exactly at `closed_through`."
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/usage/tenants:
-    get:
-      tags: [biller]
-      operationId: getTenantsUsage
-      summary: List the tenants whose usage so far is at least some amount.
-      parameters:
-        - {name: from, in: query, required: true, description: The end of a window., schema: {$ref: "#/components/schemas/Time"}}
-        - name: min
-          in: query
-          required: true
-          description: "`AMOUNT:N`, where the amount is `running_us`, `vcpu_milli_us`, `memory_mib_us`, `values.NAME` or `sizes_us.NAME`."
-          schema: {type: string}
-        - {name: cursor, in: query, description: That of the last page., schema: {type: string}}
-      responses:
-        "200":
-          description: Each tenant's closed and open usage together, in no useful order. Any page may be short or empty.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [tenants]
-                properties:
-                  tenants:
-                    type: array
-                    items:
-                      allOf:
-                        - {$ref: "#/components/schemas/Amounts"}
-                        - {type: object, required: [tenant, as_of], properties: {tenant: {type: string}, as_of: {$ref: "#/components/schemas/Time"}}}
-                  cursor: {type: string, description: Asks for the next page. The last page has none.}
-                  left_out_before: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
@@ -953,15 +918,6 @@ components:
             parts: {type: integer, minimum: 1}
             events: {type: integer, format: int64, description: Part 0 counts them all.}
             lines: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/BillLine"}}
-            adjustments:
-              type: array
-              description: If asked for, the corrections to earlier windows that the tenant's row includes. Part 0 has them all.
-              items:
-                type: object
-                required: [for_window_start, lines]
-                properties:
-                  for_window_start: {$ref: "#/components/schemas/Time"}
-                  lines: {type: array, items: {$ref: "#/components/schemas/BillLine"}}
     UsageTotal:
       allOf:
         - {$ref: "#/components/schemas/Amounts"}
@@ -1012,18 +968,6 @@ components:
                   window_end: {$ref: "#/components/schemas/Time"}
                   closed: {type: boolean}
                   events: {type: integer, format: int64}
-        days:
-          type: array
-          items:
-            type: object
-            required: [day, start, end, closed, total]
-            properties:
-              day: {type: string, format: date}
-              start: {$ref: "#/components/schemas/Time", description: "The day's, or `from` if that is later."}
-              end: {$ref: "#/components/schemas/Time", description: "The day's, or `to` if that is earlier."}
-              closed: {type: boolean, description: All its windows are closed.}
-              total: {$ref: "#/components/schemas/UsageTotal"}
-        meters_omitted: {type: string, description: Why this page's sandboxes lack their meters.}
         sandboxes:
           type: array
           items:

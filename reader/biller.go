@@ -21,9 +21,6 @@ import (
 type BillerOptions struct {
 	// Addresses are the --metrics-listen addresses of a biller and its standbys, as host:port.
 	Addresses []string
-	// Adjustments fills in each row's Adjustments, which a follower needs to book late usage to its own window. It is off
-	// because a row can then be many times larger. See journal/1803-adjustments-in-the-stream.md.
-	Adjustments bool
 	// TLSDir, Insecure and Dial are as in Options.
 	TLSDir   string
 	Insecure bool
@@ -33,10 +30,9 @@ type BillerOptions struct {
 // Biller reads from whichever of some billers answers. It is safe for concurrent use.
 // While no biller can answer, calls keep trying until their context ends.
 type Biller struct {
-	net         *link.Net
-	addresses   []string
-	adjustments bool
-	current     atomic.Uint64 // counts the changes of address
+	net       *link.Net
+	addresses []string
+	current   atomic.Uint64 // counts the changes of address
 }
 
 // OpenBiller checks the options and loads the certificates. It does not connect.
@@ -56,7 +52,7 @@ func OpenBiller(o BillerOptions) (*Biller, error) {
 			return nil, err
 		}
 	}
-	return &Biller{net: network, addresses: o.Addresses, adjustments: o.Adjustments}, nil
+	return &Biller{net: network, addresses: o.Addresses}, nil
 }
 
 // Close releases the connections that are idle.

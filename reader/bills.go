@@ -57,9 +57,6 @@ func (b *Biller) fetchBills(ctx context.Context, cursor bills.Cursor, limit int,
 	if limit != 0 {
 		query.Set("limit", strconv.Itoa(limit))
 	}
-	if b.adjustments {
-		query.Set("adjustments", "true")
-	}
 	fetched := new(fetchedBills)
 	err := b.get(ctx, "/v1/bills?"+query.Encode(), wait, fetched)
 	for _, refusal := range []error{bills.ErrDiverged, bills.ErrBadCursor} {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/url"
 	"strconv"
-	"strings"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
@@ -18,11 +17,6 @@ func (b *Biller) Usage(ctx context.Context, q bills.UsageQuery) (*bills.Usage, e
 			query.Set(name, t.String())
 		}
 	}
-	for name, value := range map[string]string{"period": q.Period, "tz": q.TZ, "group_by": strings.Join(q.GroupBy, ",")} {
-		if value != "" { // a biller of release 0.5 refuses these, even if they are empty
-			query.Set(name, value)
-		}
-	}
 	if q.Limit != 0 {
 		query.Set("limit", strconv.Itoa(q.Limit))
 	}
@@ -31,17 +25,4 @@ func (b *Biller) Usage(ctx context.Context, q bills.UsageQuery) (*bills.Usage, e
 		return nil, err
 	}
 	return usage, nil
-}
-
-// TenantsUsage returns a page of the tenants whose usage so far is at least some amount. Pass its Cursor back until a page has none.
-func (b *Biller) TenantsUsage(ctx context.Context, q bills.TenantsQuery) (*bills.TenantsUsage, error) {
-	query := url.Values{"min": {q.Min}, "cursor": {q.Cursor}}
-	if q.From != event.Unset {
-		query.Set("from", q.From.String())
-	}
-	page := new(bills.TenantsUsage)
-	if err := b.get(ctx, "/v1/usage/tenants?"+query.Encode(), 0, page); err != nil {
-		return nil, err
-	}
-	return page, nil
 }

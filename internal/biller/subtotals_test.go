@@ -46,16 +46,12 @@ func TestARunningBillerSumsEachClosedDay(t *testing.T) {
 		testkit.Check(t, plain.QueryRowContext(ctx, "SELECT count(*) FROM subtotals WHERE day_start >= ?", int64(billingtest.Start)).Scan(&count))
 		return count == 4
 	})
-	seen := 0
-	testkit.Check(t, db.Sum(ctx, billdb.SumQuery{To: billingtest.Start.Add(2 * billdb.Day)}, func(tenant string, total *sums.Total) error {
-		var n int64
-		testkit.Must(fmt.Sscan(tenant, &n))
-		if seen++; total.Events != 7 || total.Whole().Values["tokens"].Int64() != 7*(n+21) {
-			t.Errorf("tenant %s has %d events and %v", tenant, total.Events, total.Whole().Values)
+	end := billingtest.Start.Add(2 * billdb.Day)
+	for _, n := range []int64{0, 500, tenants - 2, tenants - 1} {
+		var total sums.Total
+		testkit.Check(t, db.AddTenantRows(ctx, fmt.Sprint(n), billdb.Span{To: end, ByDayUntil: end}, func(string, event.Time) *sums.Total { return &total }))
+		if total.Events != 7 || total.Whole().Values["tokens"].Int64() != 7*(n+21) {
+			t.Errorf("tenant %d has %d events and %v", n, total.Events, total.Whole().Values)
 		}
-		return nil
-	}))
-	if seen != tenants {
-		t.Errorf("the sum has %d tenants", seen)
 	}
 }

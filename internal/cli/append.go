@@ -57,7 +57,7 @@ func (a *appendCmd) Run(ctx context.Context, c *console) error {
 		defer f.Close()
 		in = f
 	}
-	load := &appendLoad{cmd: a, client: agent.NewClient(network, a.Agent), progress: newProgressLine(c.Err)}
+	load := &appendLoad{cmd: a, client: agent.NewClient(network, a.Agent), progress: newAppendProgress(c.Err)}
 	load.notes = c.Err
 	defer load.closeAttempts()
 	err = load.run(ctx, in)
@@ -83,7 +83,7 @@ func (a *appendCmd) print(c *console, r agent.Counts) error {
 type appendLoad struct {
 	cmd      *appendCmd
 	client   *agent.Client
-	progress *progressLine
+	progress *appendProgress
 	total    int // events in the input, once it has been checked
 	sentLine int // where the last event that the agent took ends
 	report   agent.Counts
@@ -180,7 +180,7 @@ func (l *appendLoad) check(ctx context.Context, in io.Reader) error {
 		if l.total += events; len(part.Body) >= appendRequestBytes {
 			err = l.hold(ctx, part)
 			part.Body, part.Events = part.Body[:0], part.Events[:0]
-			l.progress.show("Checked", l.total, "events", 0)
+			l.progress.show("Checked", l.total, 0)
 		}
 		return err
 	}

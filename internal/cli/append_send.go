@@ -58,7 +58,7 @@ func (l *appendLoad) post(ctx context.Context, part appendPart) error {
 	l.report.Moved += counts.Moved
 	l.report.Duplicates += counts.Duplicates + skipped
 	l.sentLine = part.last().Line
-	l.progress.show("Saved", l.report.Saved+l.report.Duplicates, "events", l.total)
+	l.progress.show("Saved", l.report.Saved+l.report.Duplicates, l.total)
 	return nil
 }
 

@@ -7,51 +7,42 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 type billsCmd struct {
 	dbFlags
-	Format      *string       `help:"csv, which is the default, or jsonl." enum:"csv,jsonl"`
-	JSON        bool          `name:"json" help:"The same as --format jsonl."`
-	Provisional bool          `help:"Also print the open windows so far, marked as provisional." xor:"what"`
-	Windows     bool          `help:"Print the closed windows themselves, with their digests, declared losses and passed hosts." xor:"what"`
-	Adjustments bool          `help:"Print the corrections to earlier windows that the rows include. With --follow or --cursor, add them to each row." xor:"what"`
-	Unresolved  bool          `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
-	Explain     bool          `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
-	Sum         bool          `help:"Print each tenant's total of the rows, with how far that is proven." xor:"what"`
-	AsUsed      bool          `help:"With --sum, count each adjustment in the window that it is for. Such a sum can still change."`
-	Period      string        `help:"A month such as 2027-01, or a day, in place of --from and --to." placeholder:"YYYY-MM"`
-	TZ          string        `name:"tz" help:"The time zone of --period, such as Europe/Berlin. The default is UTC." placeholder:"ZONE"`
-	Lines       bool          `help:"Print each row, sum or adjustment as its lines, one for each set of dimensions."`
-	From        event.Time    `help:"Only windows that start at or after this time." placeholder:"TIME"`
-	To          event.Time    `help:"Only windows before this time, which must be the end of a window that is closed, for --tenant if that is given." placeholder:"TIME"`
-	Tenant      string        `help:"Only this tenant."`
-	Sandbox     string        `help:"With --explain, only this sandbox." placeholder:"S"`
-	MetersFrom  []cellTargets `sep:"none" help:"With --explain, also read the meters from this cell, as NAME=host:port,host:port. Repeat it for each cell." placeholder:"NAME=ADDRS"`
-	TLSDir      string        `name:"tls-dir" help:"For --meters-from, a directory with the CA and a reader's or an operator's certificate." placeholder:"DIR"`
-	Follow      bool          `help:"Keep printing rows and windows as they close, as JSON Lines, with a cursor to go on from. Charge each row's id once."`
-	Cursor      string        `help:"Print what --follow does, from this cursor on. Give start at first. Without --follow, stop once caught up." placeholder:"C"`
-	AfterCommit *int64        `help:"Only rows with a higher commit_number, which is added to each. --cursor is simpler." placeholder:"N" xor:"what"`
+	Format      *string    `help:"csv, which is the default, or jsonl." enum:"csv,jsonl"`
+	JSON        bool       `name:"json" help:"The same as --format jsonl."`
+	Provisional bool       `help:"Also print the open windows so far, marked as provisional." xor:"what"`
+	Windows     bool       `help:"Print the closed windows themselves, with their digests, declared losses and passed hosts." xor:"what"`
+	Adjustments bool       `help:"Print the corrections to earlier windows that the rows include." xor:"what"`
+	Unresolved  bool       `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
+	Explain     bool       `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
+	Lines       bool       `help:"Print each row or adjustment as its lines, one for each set of dimensions."`
+	From        event.Time `help:"Only windows that start at or after this time." placeholder:"TIME"`
+	To          event.Time `help:"Only windows before this time, which must be the end of a window that is closed, for --tenant if that is given." placeholder:"TIME"`
+	Tenant      string     `help:"Only this tenant."`
+	Follow      bool       `help:"Keep printing rows and windows as they close, as JSON Lines, with a cursor to go on from. Charge each row's id once."`
+	Cursor      string     `help:"Print what --follow does, from this cursor on. Give start at first. Without --follow, stop once caught up." placeholder:"C"`
+	AfterCommit *int64     `help:"Only rows with a higher commit_number, which is added to each. --cursor is simpler." placeholder:"N" xor:"what"`
 	// Insecure reaches a PostgreSQL server that has no certificate to verify; no gain in speed was measured. It is off
 	// because the password and the bills could go to an impostor. Turn it on only on a private network. See
 	// journal/110-opening-the-billing-database.md.
-	Insecure bool `help:"Allow a PostgreSQL server other than loopback without verified TLS, and a --meters-from without TLS."`
+	Insecure bool `help:"Allow a PostgreSQL server other than loopback without verified TLS."`
 }
 
 func (cmd *billsCmd) checkFlags() error {
-	if err := cmd.readPeriod(); err != nil {
-		return err
-	}
-	if cmd.AsUsed && !cmd.Sum {
-		return usagef("--as-used needs --sum")
-	}
 	if cmd.streams() {
 		if err := cmd.checkStreamFlags(); err != nil {
 			return err
@@ -59,14 +50,6 @@ func (cmd *billsCmd) checkFlags() error {
 	}
 	if cmd.Explain && cmd.Tenant == "" {
 		return usagef("--explain needs --tenant")
-	}
-	if (cmd.Sandbox != "" || len(cmd.MetersFrom) > 0) && !cmd.Explain {
-		return usagef("--sandbox and --meters-from go only with --explain")
-	}
-	for _, target := range slices.Concat(cmd.MetersFrom...) {
-		if target.Name == "" {
-			return usagef("--meters-from %v needs the name of its cell: give --meters-from NAME=%[1]v", target)
-		}
 	}
 	if cmd.Lines && (cmd.Windows || cmd.Unresolved || cmd.Explain) {
 		return usagef("--lines is for rows and adjustments, and not for --windows, --unresolved or --explain")
@@ -82,7 +65,6 @@ type listing struct {
 	*billsCmd
 	db           *billdb.DB
 	out          *recordWriter
-	progress     *progressLine
 	pin          billdb.Pin
 	lines        *billdb.LineReader
 	atFirstLevel bool // as billdb.DB.AtFirstLevel, and no open row has further sizes
@@ -103,10 +85,7 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	}
 	defer func() { _ = db.Close() }()
 	jsonLines := cmd.JSON || cmd.Format != nil && *cmd.Format == "jsonl"
-	l := &listing{billsCmd: cmd, db: db, lines: db.LineReader(), out: newRecordWriter(c.Out, jsonLines), progress: newProgressLine(c.Err)}
-	if cmd.Sum && onTerminal(c.Out) { // where the records themselves show the progress
-		l.progress = new(progressLine)
-	}
+	l := &listing{billsCmd: cmd, db: db, lines: db.LineReader(), out: newRecordWriter(c.Out, jsonLines)}
 	if err := l.begin(ctx); err != nil {
 		return err
 	}
@@ -120,8 +99,6 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 		err = l.printAdjustments(ctx)
 	case cmd.Unresolved:
 		err = l.printUnresolved(ctx)
-	case cmd.Sum:
-		err = l.printSums(ctx)
 	case cmd.Explain:
 		err = l.printStays(ctx)
 	default:
@@ -155,12 +132,7 @@ func (l *listing) withLeftOut(ctx context.Context, err error) error {
 }
 
 func (l *listing) begin(ctx context.Context) (err error) {
-	if l.Sum {
-		err = l.db.CheckForSum(ctx, l.Tenant, l.From, l.To)
-	} else {
-		err = l.db.Check(ctx)
-	}
-	if err != nil {
+	if err := l.db.Check(ctx); err != nil {
 		return err
 	}
 	now, drafted := event.Time(time.Now().UnixMicro()), event.Unset
@@ -183,11 +155,6 @@ func (l *listing) begin(ctx context.Context) (err error) {
 	}
 	l.atFirstLevel = l.atFirstLevel && !slices.ContainsFunc(l.open, func(r billing.Row) bool { return r.SizesUS != nil })
 	last := l.closedThrough()
-	if l.Sum && l.To == event.Unset {
-		if l.To = last; last <= l.From {
-			return errors.New("no window of the range is closed yet; --provisional, in place of --sum, has the open windows' rows")
-		}
-	}
 	if l.Tenant == "" && !l.Windows {
 		last = l.closed.Tenants.Through
 	}
@@ -219,15 +186,7 @@ func (l *listing) isClosed(r *billing.Row) bool { return r.Start < l.closed.Tena
 
 // checkRange refuses a range whose rows would not add up to its usage.
 func (l *listing) checkRange(ctx context.Context) error {
-	instead := "leave out --to for what is closed, or add --provisional"
-	if l.Sum || l.Period != "" {
-		instead = "give only --from for what is closed"
-	}
-	if l.Period != "" && l.pin.Window() > 0 {
-		if err := l.checkPeriod(); err != nil {
-			return err
-		}
-	}
+	const instead = "leave out --to for what is closed, or add --provisional"
 	closed := l.closedThrough()
 	if closed == event.Unset {
 		return errors.New("no window is closed yet; " + instead)
@@ -359,4 +318,40 @@ func (l *listing) printUnresolved(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (l *listing) printStays(ctx context.Context) error {
+	stays, err := l.explain(ctx)
+	if err != nil {
+		return err
+	}
+	if err := l.checkExplained(ctx, stays); err != nil {
+		return err
+	}
+	names := []string{"tenant", "sandbox", "cell", "host", "from", "to", "began", "ended", "running_us", "vcpu_milli_us", "memory_mib_us"}
+	l.out.header(append(names, l.ifSized("sizes_us", "sizes", "dimensions")...)...)
+	for _, s := range stays {
+		err := l.out.write(l.Tenant, s.Sandbox, l.pin.Cells[s.Cell].Name, s.Name, s.From, s.To, s.Began.String(), s.Ended,
+			exactInt{s.Running.Big()}, exactInt{s.Sized[rules.VCPU].Big()}, exactInt{s.Sized[rules.Memory].Big()},
+			sums(s.SizesTimes(s.Running)), sums(s.SizesTimes(billing.Sum{1})), object(s.Dimensions.Map()))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// explain gives a running biller a little time to save the stays of a window that it has just closed.
+func (l *listing) explain(ctx context.Context) ([]billing.Stay, error) {
+	const patience, pause = 10 * time.Second, 100 * time.Millisecond
+	if l.From >= l.closedThrough() {
+		return nil, nil
+	}
+	options := billing.Options{Cells: len(l.pin.Cells), Window: l.pin.Window(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0)}
+	for began := time.Now(); ; clock.Sleep(ctx, pause) {
+		stays, err := l.db.Explain(ctx, options, l.Tenant, l.From, l.end)
+		if _, lags := errors.AsType[*billdb.LagError](err); !lags || time.Since(began) > patience {
+			return stays, err
+		}
+	}
 }

@@ -180,8 +180,8 @@ func (l *listing) checkProvisionalReach(drafted, now event.Time) error {
 }
 
 // checkExplained refuses to explain nothing where the range or the tenant's usage is only in open windows.
-func (l *listing) checkExplained(ctx context.Context) error {
-	if l.Sandbox != "" && l.From < l.closedThrough() || l.To != event.Unset { // checkRange has covered a range with an end, and open rows name no sandbox
+func (l *listing) checkExplained(ctx context.Context, stays []billing.Stay) error {
+	if len(stays) > 0 || l.To != event.Unset { // checkRange has covered a range with an end
 		return nil
 	}
 	open, err := l.db.Provisional(ctx)

@@ -31,29 +31,24 @@ func (l *listing) ifSized(names ...string) []string {
 
 // writeAmounts prints a row or each of its lines, between two lists of fields.
 func (l *listing) writeAmounts(ctx context.Context, before []any, row *billing.Row, after []any) error {
+	write := func(before []any, a billing.RowLine) error {
+		amounts := []any{exactInt{a.RunningUS}, exactInt{a.VCPUMilliUS}, exactInt{a.MemoryMiBUS}, sums(a.Values)}
+		return l.out.write(slices.Concat(before, amounts, after, []any{sums(a.SizesUS)})...)
+	}
 	if !l.Lines {
 		whole := row.Whole()
 		whole.Values = row.Values // a row also shows the meters that add up to 0
-		return l.writeLine(before, whole, after)
+		return write(before, whole)
 	}
 	for line, err := range l.lines.Lines(ctx, row) {
 		if err != nil {
 			return err
 		}
-		if err := l.writeLine(before, line, after); err != nil {
+		if err := write(append(slices.Clip(before), object(line.Dimensions)), line); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// writeLine prints one record of amounts, between two lists of fields.
-func (l *listing) writeLine(before []any, line billing.RowLine, after []any) error {
-	if l.Lines {
-		before = append(slices.Clip(before), object(line.Dimensions))
-	}
-	amounts := []any{exactInt{line.RunningUS}, exactInt{line.VCPUMilliUS}, exactInt{line.MemoryMiBUS}, sums(line.Values)}
-	return l.out.write(slices.Concat(before, amounts, after, []any{sums(line.SizesUS)})...)
 }
 
 func sums(byName map[string]*big.Int) encoded { return exactjson.AppendSums(nil, byName) }

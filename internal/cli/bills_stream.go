@@ -20,10 +20,10 @@ func (cmd *billsCmd) streams() bool { return cmd.Follow || cmd.Cursor != "" }
 
 func (cmd *billsCmd) checkStreamFlags() error {
 	switch {
-	case cmd.Provisional || cmd.Windows || cmd.Unresolved || cmd.Explain || cmd.Sum || cmd.AfterCommit != nil:
-		return usagef("--follow and --cursor print closed rows and their windows, so they cannot go with --provisional, --windows, --unresolved, --explain, --sum or --after-commit")
+	case cmd.Provisional || cmd.Windows || cmd.Adjustments || cmd.Unresolved || cmd.Explain || cmd.AfterCommit != nil:
+		return usagef("--follow and --cursor print closed rows and their windows, so they cannot go with --provisional, --windows, --adjustments, --unresolved, --explain or --after-commit")
 	case cmd.From != event.Unset || cmd.To != event.Unset:
-		return usagef("--follow and --cursor print everything after the cursor, so they cannot go with --from, --to or --period")
+		return usagef("--follow and --cursor print everything after the cursor, so they cannot go with --from or --to")
 	case cmd.Format != nil && *cmd.Format == "csv":
 		return usagef("--follow and --cursor print records of three kinds, as JSON Lines: leave out --format csv")
 	}
@@ -57,7 +57,7 @@ func (cmd *billsCmd) printStream(ctx context.Context, c *console) error {
 		return err
 	}
 	defer func() { _ = stream.Close() }()
-	p.stream, stream.Adjustments = stream, cmd.Adjustments
+	p.stream = stream
 	if cmd.Follow {
 		return p.follow(ctx)
 	}

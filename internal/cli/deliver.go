@@ -34,9 +34,6 @@ type deliverCmd struct {
 	SecretFile string `help:"A file with the webhook's signing secrets, Kafka's password or Stripe's key. Otherwise the variable PLIMSOLL_SECRET has them." placeholder:"FILE"`
 	Mapping    string `help:"For stripe:, a YAML file that maps tenants to customers, and amounts to meters. It is read again when it changes." placeholder:"FILE"`
 	IDPrefix   string `name:"id-prefix" help:"Begins each event's id. Billing databases that share a webhook or a topic each need their own." placeholder:"TEXT"`
-	// Adjustments lets a receiver book late usage to its own window. It is off because a row can then outgrow what the
-	// receiver takes. See journal/1803-adjustments-in-the-stream.md.
-	Adjustments bool `help:"For a webhook or Kafka, add to each row the corrections that it includes, with the window that each is for."`
 	// DryRun shows what a receiver would get, and has no gain to measure. It is off because it delivers nothing.
 	// Turn it on to try a new receiver or mapping. See journal/470-delivering-bills.md.
 	DryRun    bool `help:"Print what would be sent, change nothing, and exit."`
@@ -134,7 +131,7 @@ func (cmd *deliverCmd) withCourier(ctx context.Context, options deliver.Options,
 	}
 	defer func() { err = errors.Join(err, receiver.Close()) }()
 	source := service.NewDatabase(cmd.DB)
-	source.Adjustments = cmd.Adjustments || kind.needsMapping // whose entries have dates
+	source.Adjustments = kind.needsMapping // whose entries have dates
 	defer source.Close()
 	return use(&deliver.Courier{
 		Source: source, Receiver: receiver, State: options.State, Volatile: cmd.State == "" && !cmd.DryRun,

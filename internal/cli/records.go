@@ -9,7 +9,6 @@ import (
 	"math/big"
 	"strings"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 )
@@ -43,29 +42,12 @@ func (w *recordWriter) header(names ...string) {
 	}
 }
 
-// encode prepares a time that many records have. An Unset one is empty, or null.
-func (w *recordWriter) encode(t event.Time) encoded {
-	switch {
-	case w.csv == nil && t == event.Unset:
-		return encoded("null")
-	case w.csv == nil:
-		return encoded(`"` + t.String() + `"`)
-	case t == event.Unset:
-		return nil
-	}
-	return encoded(t.String())
-}
-
 // write prints as many of the fields as there are names.
 func (w *recordWriter) write(fields ...any) error {
 	cells := make([]string, len(w.names))
 	for i := range cells {
 		if text, ok := fields[i].(encoded); ok {
 			cells[i] = string(text)
-		} else if n, ok := fields[i].(exactInt); ok { // most fields are, and the general ways take several times as long
-			if cells[i] = string(exactjson.AppendSum(make([]byte, 0, 32), n.Int)); w.csv != nil {
-				cells[i] = strings.Trim(cells[i], `"`)
-			}
 		} else if text, ok := fields[i].(string); ok && w.csv != nil {
 			cells[i] = export.CSVText(text)
 		} else if value, ok := fields[i].(fmt.Stringer); ok && w.csv != nil {

@@ -238,7 +238,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	}
 	stream := billstream.NewServer(config.Memory, progress.Waiting)
 	live := liveusage.NewServer(page.Fleet)
-	live.Cells, config.Beside = config.Cells, func(ctx context.Context, previewer core.Previewer) {
+	config.Beside = func(ctx context.Context, previewer core.Previewer) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
 		serving.Go(func() { stripewitness.Witness{DSN: cmd.DB}.Serve(ctx, leads.Load, c.Log) })

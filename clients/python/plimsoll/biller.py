@@ -90,16 +90,14 @@ class Biller:
                     raise
             time.sleep(RETRY_PAUSE)
 
-    def bills_page(self, cursor: str | None = None, *, limit: int = 10_000, wait: float = 0, adjustments: bool = False) -> BillsPage:
+    def bills_page(self, cursor: str | None = None, *, limit: int = 10_000, wait: float = 0) -> BillsPage:
         """Returns the page after a cursor, or the first. It waits up to wait seconds for one that is not empty.
 
-        With adjustments, a row lists the corrections to earlier windows that it includes.
         It fails with cursor_diverged if rows before the cursor may have changed.
         """
-        query = {"cursor": cursor or "", "limit": str(limit), "wait": f"{wait:.3f}s"}
-        reply = self._get("/v1/bills", query | {"adjustments": "true"} if adjustments else query, wait)
+        reply = self._get("/v1/bills", {"cursor": cursor or "", "limit": str(limit), "wait": f"{wait:.3f}s"}, wait)
         for row in reply["rows"]:
-            for amounts in row, *row["lines"], *(line for adjustment in row.get("adjustments", ()) for line in adjustment["lines"]):
+            for amounts in row, *row["lines"]:
                 _make_exact(amounts)
         for window in reply["windows"]:
             window.setdefault("complete_through", window["window_end"])  # a biller of release 0.5 always waits for every host
@@ -107,39 +105,23 @@ class Biller:
                 host["landed_seq"] = int(host["landed_seq"])
         return BillsPage(reply["rows"], reply["windows"], reply["cursor"], reply["more"], reply["behind"])
 
-    def bills(self, cursor: str | None = None, *, adjustments: bool = False) -> Iterator[BillsPage]:
+    def bills(self, cursor: str | None = None) -> Iterator[BillsPage]:
         """Follows the bills for ever, and yields each page that is not empty."""
         while True:
-            page = self.bills_page(cursor, wait=_POLL_SECONDS, adjustments=adjustments)
+            page = self.bills_page(cursor, wait=_POLL_SECONDS)
             cursor = page.cursor
             if page.rows or page.windows:
                 yield page
 
-    def usage(
-        self,
-        tenant: str,
-        *,
-        start: str = "",
-        end: str = "",
-        period: str = "",
-        tz: str = "",
-        by: str = "",
-        group_by: Sequence[str] = (),
-        cursor: str = "",
-        limit: int | None = None,
-    ) -> dict[str, Any]:
+    def usage(self, tenant: str, *, start: str = "", end: str = "", by: str = "", cursor: str = "", limit: int | None = None) -> dict[str, Any]:
         """Returns the reply of GET /v1/usage, with every sum as an int. Its "open" part is an estimate.
 
-        start and end are ends of windows, in RFC 3339. By default it gives the open windows. by is "window", "day" or "sandbox".
-        period is a month such as "2027-01", or a day, in place of start and end. tz is its time zone, and that of the days.
-        group_by names the dimensions that the lines keep.
+        start and end are ends of windows, in RFC 3339. By default it gives the open windows. by is "window" or "sandbox".
         "complete_through" and "passed" are as in the BillWindow that ends at "closed_through".
         """
-        names = group_by if isinstance(group_by, str) else ",".join(group_by)
-        query = {"from": start, "to": end, "period": period, "by": by, "tz": tz, "group_by": names, "cursor": cursor, "limit": "" if limit is None else str(limit)}
-        query = {"tenant": tenant} | {name: value for name, value in query.items() if value}
+        query = {"tenant": tenant, "from": start, "to": end, "by": by, "cursor": cursor, "limit": "" if limit is None else str(limit)}
         reply: dict[str, Any] = self._get("/v1/usage", query)
-        for total in reply["closed"], reply["open"], *(day["total"] for day in reply.get("days", ())):
+        for total in reply["closed"], reply["open"]:
             for amounts in total, *total["lines"]:
                 _make_exact(amounts)
         for amounts in *reply.get("windows", ()), *reply.get("sandboxes", ()):
@@ -147,18 +129,3 @@ class Biller:
         for host in reply.get("passed", ()):
             host["landed_seq"] = int(host["landed_seq"])
         return reply
-
-    def tenants_over(self, start: str, minimum: str) -> Iterator[dict[str, Any]]:
-        """Yields each tenant whose usage since start is at least minimum, such as "values.tokens:1000000", with its sums as int.
-
-        start is the end of a window, in RFC 3339. The sums include the open windows, and so are estimates.
-        """
-        query = {"from": start, "min": minimum}
-        while True:
-            page = self._get("/v1/usage/tenants", query)
-            for tenant in page["tenants"]:
-                _make_exact(tenant)
-                yield tenant
-            if "cursor" not in page:
-                return
-            query["cursor"] = page["cursor"]

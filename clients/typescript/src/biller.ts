@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { BillsPage, TenantUsage, Usage } from "./bills.js";
+import type { BillsPage, Usage } from "./bills.js";
 import { failureOf } from "./errors.js";
 import { makeAmountsExact, makeExact, makeTotalsExact } from "./exact.js";
 import { optionalTime, type Time } from "./time.js";
@@ -8,23 +8,11 @@ import { type CallOptions, isTransient, type Query, RETRY_PAUSE_MS, type ReaderO
 const POLL_MS = 10_000;
 const ANSWER_MS = 30_000; // how long a biller has to answer, beyond the wait that was asked for
 
-export interface BillsOptions extends CallOptions {
-  limit?: number;
-  /** Has each row list the corrections to earlier windows that it includes. */
-  adjustments?: boolean;
-}
-
 export interface UsageQuery extends CallOptions {
   /** from and to are ends of windows. By default, the range is the open windows. */
   from?: Time | Date;
   to?: Time | Date;
-  /** A month such as "2027-01", or a day, in place of from and to. */
-  period?: string;
-  by?: "window" | "day" | "sandbox";
-  /** The time zone of the period and the days, such as "Europe/Berlin". The default is UTC. */
-  tz?: string;
-  /** The dimensions that the lines keep. By default they keep all. */
-  groupBy?: readonly string[];
+  by?: "window" | "sandbox";
   cursor?: string | undefined;
   limit?: number;
 }
@@ -46,14 +34,10 @@ export class Biller {
    * Returns the page after a cursor, or the first page. It waits up to waitMs for a page that is not empty.
    * It fails with "cursor_diverged" if rows before the cursor may have changed.
    */
-  async billsPage(cursor?: string, options: BillsOptions & { waitMs?: number } = {}): Promise<BillsPage> {
+  async billsPage(cursor?: string, options: CallOptions & { limit?: number; waitMs?: number } = {}): Promise<BillsPage> {
     const { limit, waitMs = 0, signal } = options;
-    const query = { cursor, limit, wait: `${waitMs}ms`, adjustments: options.adjustments ? "true" : undefined };
-    const page = await this.#get<BillsPage>("/v1/bills", query, signal, waitMs);
-    for (const row of page.rows) {
-      makeAmountsExact(row);
-      for (const adjustment of row.adjustments ?? []) adjustment.lines.forEach(makeAmountsExact);
-    }
+    const page = await this.#get<BillsPage>("/v1/bills", { cursor, limit, wait: `${waitMs}ms` }, signal, waitMs);
+    page.rows.forEach(makeAmountsExact);
     for (const window of page.windows) {
       makeTotalsExact(window);
       window.complete_through ??= window.window_end; // a biller of release 0.5 always waits for every host
@@ -64,7 +48,7 @@ export class Biller {
   }
 
   /** Follows the bills for ever, and yields each page that is not empty. */
-  async *bills(cursor?: string, options: BillsOptions = {}): AsyncGenerator<BillsPage, void> {
+  async *bills(cursor?: string, options: CallOptions & { limit?: number } = {}): AsyncGenerator<BillsPage, void> {
     for (let next = cursor; ;) {
       const page = await this.billsPage(next, { ...options, waitMs: POLL_MS });
       next = page.cursor;
@@ -73,25 +57,11 @@ export class Biller {
   }
 
   /** Returns what a tenant has used, up to about the present. */
-  async usage(tenant: string, { from, to, groupBy, signal, ...rest }: UsageQuery = {}): Promise<Usage> {
-    const query = { tenant, from: optionalTime(from), to: optionalTime(to), group_by: groupBy?.join(","), ...rest };
-    const usage = await this.#get<Usage>("/v1/usage", query, signal);
-    for (const day of usage.days ?? []) makeAmountsExact(day.total);
+  async usage(tenant: string, { from, to, signal, ...rest }: UsageQuery = {}): Promise<Usage> {
+    const usage = await this.#get<Usage>("/v1/usage", { tenant, from: optionalTime(from), to: optionalTime(to), ...rest }, signal);
     [usage.closed, usage.open, ...(usage.windows ?? []), ...(usage.sandboxes ?? [])].forEach(makeAmountsExact);
     for (const host of usage.passed ?? []) makeExact(host, "landed_seq");
     return usage;
-  }
-
-  /** Yields each tenant whose usage since the end of a window is at least min, such as "values.tokens:1000000". */
-  async *tenantsOver(from: Time | Date, min: string, { signal }: CallOptions = {}): AsyncGenerator<TenantUsage, void> {
-    let cursor: string | undefined;
-    do {
-      const query: Query = { from: optionalTime(from), min, cursor };
-      const page = await this.#get<{ tenants: TenantUsage[]; cursor?: string }>("/v1/usage/tenants", query, signal);
-      page.tenants.forEach(makeAmountsExact);
-      yield* page.tenants;
-      cursor = page.cursor;
-    } while (cursor);
   }
 
   async #get<Reply>(path: string, query: Query, signal: AbortSignal | undefined, waitMs = 0): Promise<Reply> {

@@ -26,8 +26,6 @@ export interface BillRow extends Amounts {
   parts: number;
   events: bigint;
   lines: BillLine[];
-  /** If asked for, the corrections to earlier windows that the tenant's row includes. Part 0 has them all. */
-  adjustments?: { for_window_start: Time; lines: BillLine[] }[];
 }
 
 /** A host that a window was closed without, under `tally --close-at cutoff`. It may have events after landed_seq, from bound on. */
@@ -93,18 +91,8 @@ export interface Usage {
   /** The sums lack the usage before this time, since `tally --from` left it out. */
   left_out_before?: Time;
   windows?: (Amounts & { window_start: Time; window_end: Time; closed: boolean; events: bigint })[];
-  /** A day is closed once all its windows are. start and end are cut to the range. */
-  days?: { day: string; start: Time; end: Time; closed: boolean; total: UsageTotal }[];
-  /** Says why this page's sandboxes lack their meters. */
-  meters_omitted?: string;
   sandboxes?: (Amounts & { sandbox: string })[];
   sandboxes_as_of?: Time;
   /** Asks for the next page of sandboxes. The last page has none. */
   cursor?: string;
-}
-
-/** A tenant's closed and open usage together, which is an estimate. */
-export interface TenantUsage extends Amounts {
-  tenant: string;
-  as_of: Time;
 }

@@ -2,7 +2,7 @@
 
 export { Agent, type AgentOptions } from "./agent.js";
 export { AppendError, Appender, type AppendOptions, type RepeatableEvent } from "./appender.js";
-export { Biller, type BillsOptions, type UsageQuery } from "./biller.js";
+export { Biller, type UsageQuery } from "./biller.js";
 export type * from "./bills.js";
 export { Cell, type CellOptions, type Filter, type Range } from "./cell.js";
 export { type Change, checkChange, type Step } from "./change.js";

@@ -47,10 +47,6 @@ test("integers stay exact from an append to its window, bill and usage", () =>
     assert.deepEqual([row?.values.tokens, row?.lines[0]?.values.tokens], [3n * most, 3n * most]);
     const used = await lab.biller.usage(tenant, { ...range, by: "window" });
     assert.deepEqual([used.closed.values.tokens, used.windows?.[0]?.values.tokens], [3n * most, 3n * most]);
-    const byDay = await lab.biller.usage(tenant, { ...range, by: "day", tz: "Asia/Tokyo", groupBy: ["region"] });
-    assert.equal(byDay.days?.[0]?.total.lines[0]?.values.tokens, 3n * most);
-    const over = await collect(lab.biller.tenantsOver(range.from, `values.tokens:${3n * most}`));
-    assert.deepEqual([over.length, over[0]?.tenant, over[0]?.values.tokens], [1, tenant, 3n * most]);
     await appender.append([{ type: "claim", tenant: "huge", sandbox: "sb", values: { memory_mib: most }, sizes: { disk: most } }]);
     const [listed] = (await agent.listing()).sandboxes;
     assert.deepEqual([listed?.memory_mib, listed?.sizes?.disk], [most, most]);

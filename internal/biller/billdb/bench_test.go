@@ -11,7 +11,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
-	"github.com/larchpoint/plimsoll/internal/biller/sums"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -97,10 +96,8 @@ func readMonth(b *testing.B, db *DB) {
 			}
 		})
 	}
-	sum := func(tenant string, withLines bool) (n int) {
-		q := SumQuery{Tenant: tenant, From: hourStart(0), To: hourStart(*monthHours), Lines: withLines}
-		testkit.Check(b, db.Sum(b.Context(), q, func(string, *sums.Total) error { n++; return nil }))
-		return n
+	sum := func(tenant string, withLines bool) int {
+		return int(testkit.Must(sumOf(b, db, tenant, hourStart(0), hourStart(*monthHours), withLines)).Events)
 	}
 	view := func(condition string, args ...any) (n int) {
 		testkit.Check(b, db.sql.QueryRow("SELECT count(*), sum(running_us) FROM bills WHERE "+condition, args...).Scan(&n, new(any)))
@@ -109,16 +106,12 @@ func readMonth(b *testing.B, db *DB) {
 	testkit.Must(db.sql.Exec("DELETE FROM subtotals"))
 	count("tenant-sum", func() int { return sum(tenant(), false) })
 	count("tenant-sum-lines", func() int { return sum(tenant(), true) })
-	count("all-sum", func() int { return sum("", false) })
-	count("all-sum-lines", func() int { return sum("", true) })
 	count("subtotals", func() int {
 		testkit.Must(db.sql.Exec("DELETE FROM subtotals"))
 		return testkit.Must(db.MakeSubtotals(b.Context(), func() {}))
 	})
 	count("tenant-by-day", func() int { return sum(tenant(), false) })
 	count("tenant-by-day-lines", func() int { return sum(tenant(), true) })
-	count("all-by-day", func() int { return sum("", false) })
-	count("all-by-day-lines", func() int { return sum("", true) })
 	count("tenant-rows", func() (n int) {
 		for _, err := range db.TenantRows(b.Context(), tenant(), 0, 0) {
 			testkit.Check(b, err)

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -69,17 +68,7 @@ func (e *LagError) Error() string {
 
 // Explain is billing.Explain on the last checkpoint. That must have reached to, and every
 // adjustment for that time.
-func (db *DB) Explain(ctx context.Context, options billing.Options, tenant string, from, to event.Time) ([]billing.Stay, error) {
-	return db.ExplainSandbox(ctx, options, tenant, "", from, to)
-}
-
-// ExplainSandbox is Explain for one sandbox, which reads only its shard, or for all if that is empty.
-func (db *DB) ExplainSandbox(ctx context.Context, options billing.Options, tenant, sandbox string, from, to event.Time) (stays []billing.Stay, err error) {
-	shards := ident.AllShards
-	if sandbox != "" {
-		shards.First = int(ident.KeyOf(tenant, sandbox)[0])
-		shards.End = shards.First + 1
-	}
+func (db *DB) Explain(ctx context.Context, options billing.Options, tenant string, from, to event.Time) (stays []billing.Stay, err error) {
 	if db.released {
 		return nil, fmt.Errorf("%w until `plimsoll tally` has upgraded it", ErrNoHistory)
 	}
@@ -100,8 +89,7 @@ func (db *DB) ExplainSandbox(ctx context.Context, options billing.Options, tenan
 			return err
 		}
 		options.Pages, options.Legacy = pageStore{ctx, db, tx}, migrate.Legacy{}
-		stays, err = billing.ExplainShards(options, last.State, tenant, shards, max(from, last.Since), to)
-		stays = slices.DeleteFunc(stays, func(s billing.Stay) bool { return sandbox != "" && s.Sandbox != sandbox })
+		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)
 		return err
 	})
 	if err != nil {
@@ -111,7 +99,7 @@ func (db *DB) ExplainSandbox(ctx context.Context, options billing.Options, tenan
 		if err != nil {
 			return nil, err
 		}
-		if from.Window(options.Window) <= a.For && a.For < to {
+		if from <= a.For && a.For < to {
 			return nil, &LagError{reached}
 		}
 	}

@@ -318,11 +318,7 @@ func contradiction(format string, args ...any) error {
 }
 
 // Check refuses a database whose tables are not of one moment.
-func (db *DB) Check(ctx context.Context) error { return db.checkAllBut(ctx, nil) }
-
-// checkAllBut is Check, but does not count the rows of some tables.
-func (db *DB) checkAllBut(ctx context.Context, spared []string) error {
-	counted := slices.DeleteFunc(slices.Clone(db.billed(db.format())), func(table string) bool { return slices.Contains(spared, table) })
+func (db *DB) Check(ctx context.Context) error {
 	return db.transact(ctx, snapshot, func(tx *transaction) (err error) {
 		if db.released {
 			return checkReleased(ctx, tx)
@@ -330,7 +326,7 @@ func (db *DB) checkAllBut(ctx context.Context, spared []string) error {
 		if _, _, err = check(ctx, tx); err != nil {
 			return err
 		}
-		return db.checkDetails(ctx, tx, db.format(), event.Unset, counted)
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, db.billed(db.format()))
 	})
 }
 

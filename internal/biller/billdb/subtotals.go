@@ -24,6 +24,9 @@ import (
 // Day is the time that a subtotal covers. Every length of window divides it.
 const Day = 24 * time.Hour
 
+// TenantsPerRead is about how many tenants a subtotal has. Their sheets are a run, and lie side by side in each window.
+const TenantsPerRead = 1024
+
 const (
 	// subtotalDays is how far back missing subtotals are made, which covers the last month.
 	subtotalDays = 62
@@ -33,7 +36,7 @@ const (
 
 // subtotalDecoder serves several sums at once, unlike the drafts' decompressor.
 var subtotalDecoder = sync.OnceValue(func() *zstd.Decoder {
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(mostSummers)) // it cannot fail with this option
+	decoder, _ := zstd.NewReader(nil) // it cannot fail with no options
 	return decoder
 })
 
@@ -87,8 +90,13 @@ func (a *adding) makeSubtotal(ctx context.Context, day, closedAt event.Time, fir
 	const patience = 30 * time.Minute // for a connection that has died without closing
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var run totals
-	err := a.addWindows(ctx, Sheets{firstSheet, firstSheet + a.db.sheetsPerRun(a.window) - 1}, day, day.Add(Day), intoEach(&run, subtotalLines))
+	var run sums.Table[string, sums.Total]
+	sheets := Sheets{firstSheet, firstSheet + a.db.sheetsPerRun(a.window) - 1}
+	err := a.addWindows(ctx, sheets, day, day.Add(Day), func(tenant string, _ event.Time) *sums.Total {
+		_, total := run.At(tenant)
+		total.MostLines = subtotalLines
+		return total
+	})
 	if err != nil {
 		return err
 	}
@@ -124,7 +132,7 @@ func (a *adding) addSubtotals(ctx context.Context, firstSheet int64, from, to ev
 				return day, contradiction("table `subtotals` has a damaged row for the day at %v; delete its rows, which are made again: %v", day, err)
 			}
 			lacking[day], err = sums.AddStored(plain, func(tenant string) *sums.Total {
-				if a.tenant != "" && tenant != a.tenant {
+				if tenant != a.tenant {
 					return nil
 				}
 				return into(tenant, day)

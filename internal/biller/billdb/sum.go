@@ -1,200 +1,249 @@
 package billdb
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"maps"
-	"math"
-	"runtime"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"database/sql"
+	"fmt"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/sums"
 )
 
-// SumQuery asks for each tenant's total of the windows in [From, To), which must be closed.
-type SumQuery struct {
-	Tenant   string // if empty, every tenant that has a row
-	From, To event.Time
-	Lines    bool
-	// AsUsed, if set, is the end of a closed window, and at least To. Each adjustment that was billed before it
-	// then counts in the window that it is for, and not in the one that has it.
-	AsUsed event.Time
-	// Progress, if set, is told how many of the sheets have been visited.
-	Progress func(done, of int)
+// A tenant stays on one sheet, so its sum needs one sheet of each window, and a few sheets can be summed without the others.
+// The windows are read in batches. Each batch is one short transaction of two queries: the sheets, and then the pieces that
+// have the lines of the wanted rows. Nothing is decoded twice, and no row is kept.
+
+// Into says which Total a tenant's row of the window at start counts in, or nil for none. It must not keep the name.
+type Into func(tenant string, start event.Time) *sums.Total
+
+// Span is the windows that start in [From, To). Before ByDayUntil, a whole day may be given to an Into as one row at its start.
+type Span struct{ From, To, ByDayUntil event.Time }
+
+// A batch for one tenant, and one for a run of sheets, has so many windows.
+const windowsOfOne, windowsOfMany = 1024, 64
+
+// Sheets is those with the numbers from First to Last.
+type Sheets struct{ First, Last int64 }
+
+// adding is one goroutine's reading of sheets into Totals.
+type adding struct {
+	db     *DB
+	tenant string // if set, the only one whose rows are wanted
+	window time.Duration
+	// A batch has so many windows. pause, if set, is called before each.
+	windowsAtOnce int
+	pause         func()
+
+	page   billtext.Page
+	row    billing.Line
+	parser billtext.LineParser
+	// wanted has the pieces that the batch's rows need, and places the index of each.
+	wanted []wantedPiece
+	places map[pieceKey]int
 }
 
-// TenantsPerRead is about how many tenants are summed together. Their sheets are a run, and lie side by side in each window.
-const TenantsPerRead = 1024
-
-// mostSummers limits the sessions of one Sum, which share the database with the biller.
-const mostSummers = 8
-
-type totals = sums.Table[string, sums.Total]
-
-// intoEach gives each tenant one Total, with up to so many lines.
-func intoEach(t *totals, mostLines int) Into {
-	return func(tenant string, _ event.Time) *sums.Total {
-		_, total := t.At(tenant)
-		total.MostLines = mostLines
-		return total
-	}
+type wantedPiece struct {
+	start event.Time
+	pieceKey
+	parts []wantedPart
 }
 
-func (q *SumQuery) into(t *totals) Into {
-	if q.Lines {
-		return intoEach(t, math.MaxInt)
-	}
-	return intoEach(t, 0)
+// wantedPart is so many lines of a tenant's row.
+type wantedPart struct {
+	tenant string
+	count  int
+	total  *sums.Total
 }
 
-// Sum visits the totals a few sheets at a time, so its memory does not grow with the windows or the tenants.
-// Under AsUsed it also holds a total for each tenant that has an adjustment across an end of the range.
-func (db *DB) Sum(ctx context.Context, q SumQuery, visit func(tenant string, total *sums.Total) error) error {
-	if db.released {
-		return errors.New("a database of release 0.1 cannot be summed until `plimsoll tally` has upgraded it")
+// AddTenantRows adds up one tenant's rows.
+func (db *DB) AddTenantRows(ctx context.Context, tenant string, span Span, into Into) error {
+	numbers, err := readAll(ctx, db, "SELECT sheet FROM tenants WHERE name = $1", []any{billtext.Escape(tenant)}, scanOne[int64])
+	if len(numbers) == 0 {
+		return err
 	}
-	moved, err := db.sumMoved(ctx, &q)
+	a := adding{db: db, tenant: tenant, windowsAtOnce: windowsOfOne}
+	return a.addRows(ctx, numbers[0], span, into)
+}
+
+// addRows takes a sheet's subtotals, and then the rows of the other windows.
+func (a *adding) addRows(ctx context.Context, sheet int64, span Span, into Into) error {
+	pin, err := a.db.Pinned(ctx)
 	if err != nil {
 		return err
 	}
-	inOrder := func(some map[string]*sums.Total) error {
-		for _, tenant := range slices.Sorted(maps.Keys(some)) {
-			if err := visit(tenant, some[tenant]); err != nil {
-				return err
-			}
-		}
-		return nil
+	first, err := a.db.firstRow(ctx, span.From, span.To)
+	if err != nil || first >= span.To {
+		return err
 	}
-	err = db.sumBilled(ctx, &q, func(billed *totals) error {
-		for tenant, total := range billed.All {
-			if more := moved[tenant]; more != nil {
-				total.Add(more)
-				delete(moved, tenant)
-			}
-		}
-		return inOrder(maps.Collect(billed.All))
-	})
+	a.window = pin.Window()
+	run := sheet - sheet%a.db.sheetsPerRun(a.window)
+	days, err := a.addSubtotals(ctx, run, max(span.From, first.Window(Day)), min(span.To, span.ByDayUntil), into)
 	if err != nil {
 		return err
 	}
-	return inOrder(moved) // whose usage in the range was all billed later
+	return a.addWindows(ctx, Sheets{sheet, sheet}, first, span.To, into, days...)
 }
 
-// sumBilled sums runs of sheets on several cores, and visits them in order.
-func (db *DB) sumBilled(ctx context.Context, q *SumQuery, visit func(*totals) error) error {
-	span := Span{q.From, q.To, q.To}
-	if q.Tenant != "" {
-		var one totals
-		if err := db.AddTenantRows(ctx, q.Tenant, span, q.into(&one)); err != nil {
+// addWindows adds the rows of the windows in [from, to), but for those of some days, which are in order.
+func (a *adding) addWindows(ctx context.Context, sheets Sheets, from, to event.Time, into Into, skipped ...event.Time) error {
+	for start := from; start < to; {
+		var starts []int64
+		for start < to && len(starts) < a.windowsAtOnce {
+			if len(skipped) > 0 && start >= skipped[0] {
+				start, skipped = skipped[0].Add(Day), skipped[1:]
+			} else {
+				starts, start = append(starts, int64(start)), start.Add(a.window)
+			}
+		}
+		if len(starts) == 0 {
+			break
+		}
+		if a.pause != nil {
+			a.pause()
+		}
+		condition := a.db.isAnyOf("window_start", "$1") + " AND sheet BETWEEN $2 AND $3"
+		if err := a.addBatch(ctx, condition, []any{jsonText(starts), sheets.First, sheets.Last}, into); err != nil {
 			return err
 		}
-		return visit(&one)
 	}
-	pin, badPin := db.Pinned(ctx)
-	_, sheets, err := db.countSheets(ctx)
-	if err := cmp.Or(badPin, err); err != nil {
-		return err
-	}
-	step, summers := db.sheetsPerRun(pin.Window()), min(runtime.GOMAXPROCS(0)+1, mostSummers)
-	db.AddConnections(summers)
-	defer db.AddConnections(-summers)
-	group, ctx := errgroup.WithContext(ctx)
-	results := make(chan chan *totals, summers-1) // and the one that is awaited
-	group.Go(func() error {
-		defer close(results)
-		for first := int64(0); first < sheets; first += step {
-			result := make(chan *totals, 1)
-			select {
-			case results <- result:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			group.Go(func() error {
-				var some totals
-				err := db.AddRows(ctx, Sheets{first, first + step - 1}, span, q.into(&some))
-				if err == nil {
-					result <- &some
-				}
-				return err
-			})
-		}
-		return nil
-	})
-	group.Go(func() error {
-		var done int64
-		for result := range results {
-			select {
-			case some := <-result:
-				if err := visit(some); err != nil {
-					return err
-				}
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if done = min(done+step, sheets); q.Progress != nil {
-				q.Progress(int(done), int(sheets))
-			}
-		}
-		return nil
-	})
-	return group.Wait()
+	return nil
 }
 
-// sumMoved returns what AsUsed adds to each tenant's rows: later adjustments for the range, less the range's own for earlier windows.
-func (db *DB) sumMoved(ctx context.Context, q *SumQuery) (map[string]*sums.Total, error) {
-	if q.AsUsed == event.Unset {
-		return nil, nil
-	}
-	var moved totals
-	add := func(from, to, forFrom, forTo event.Time) error {
-		const isFor = " AND for_window_start >= $3 AND for_window_start < $4"
-		args := []any{int64(from), int64(to), int64(forFrom), int64(forTo)}
-		starts, err := readAll(ctx, db, "SELECT DISTINCT window_start FROM adjustment_sheets WHERE window_start >= $1 AND window_start < $2"+isFor, args, scanOne[int64])
-		a := adding{db: db, tenant: q.Tenant}
-		for i := 0; i < len(starts) && err == nil; i++ {
-			args[0], args[1] = starts[i], starts[i]
-			err = a.addBatch(ctx, "adjustment_sheets", "window_start BETWEEN $1 AND $2"+isFor, args, q.into(&moved))
-		}
-		return err
-	}
-	err := add(q.From, q.To, math.MinInt64, q.From)
-	for _, total := range moved.All {
-		total.Negate()
-	}
-	if err == nil {
-		err = add(q.To, q.AsUsed, q.From, q.To)
-	}
-	return maps.Collect(moved.All), err
+// firstRow returns the start of the first window in [from, to) that has a row, or else to.
+func (db *DB) firstRow(ctx context.Context, from, to event.Time) (first event.Time, err error) {
+	const query = "SELECT coalesce((SELECT min(window_start) FROM sheets WHERE window_start >= $1), $2)"
+	err = db.reading(ctx)(func(q querier) error { return q.QueryRowContext(ctx, query, int64(from), int64(to)).Scan(&first) })
+	return min(first, to), err
 }
 
-// CheckForSum is Check, without the counts of large tables that a Sum does not need. A Sum notices any page or piece
-// that it lacks. And if a tenant's sheet is there for every window of the range, then that tenant lacks no row.
-func (db *DB) CheckForSum(ctx context.Context, tenant string, from, to event.Time) error {
-	const hasEverySheet = `SELECT NOT EXISTS (SELECT 1 FROM closed_tenants) AND (SELECT count(*) FROM windows WHERE window_start >= $2 AND window_start < $3) =
-		(SELECT count(*) FROM sheets WHERE sheet = (SELECT sheet FROM tenants WHERE name = $1) AND window_start >= $2 AND window_start < $3)`
-	spared := []string{"bill_pages", "line_pieces"}
-	if tenant != "" && !db.released {
-		found, err := readAll(ctx, db, hasEverySheet, append([]any{billtext.Escape(tenant)}, between(from, to)...), scanOne[bool])
+// isAnyOf is a condition that an index can serve: a column has one of the numbers in a parameter that is a JSON array.
+func (d *dialect) isAnyOf(column, parameter string) string {
+	if d == postgres {
+		return column + " = ANY (ARRAY(" + fmt.Sprintf(d.numbersIn, parameter) + "))"
+	}
+	return column + " IN (" + fmt.Sprintf(d.numbersIn, parameter) + ")"
+}
+
+// addBatch adds the sheets that meet a condition, and their lines.
+func (a *adding) addBatch(ctx context.Context, condition string, args []any, into Into) error {
+	query := fmt.Sprintf("SELECT window_start, commit_number, %s, %s FROM sheets AS s WHERE %s",
+		schema.PagedSheet("sheets"), a.db.storedSheet(a.db.format(), "sheets"), condition)
+	a.wanted, a.places = a.wanted[:0], map[pieceKey]int{}
+	return a.db.readByIndexes(ctx, func(q querier) error {
+		_, err := all(ctx, q, query, args, func(rows *sql.Rows) (struct{}, error) { return struct{}{}, a.addSheet(rows, into) })
 		if err != nil {
 			return err
 		}
-		if found[0] {
-			spared = append(spared, "sheets", "tenants")
-		}
-	}
-	return db.checkAllBut(ctx, spared)
+		return a.addLines(ctx, q)
+	})
 }
 
-// ProvenThrough returns how far the bills before end, which are closed, prove the windows before to.
-func (db *DB) ProvenThrough(ctx context.Context, to, end event.Time) (event.Time, error) {
-	last, err := db.LastWindow(ctx, cmp.Or(end, to))
-	if last.IsComplete() {
-		return to, err
+func (a *adding) addSheet(rows *sql.Rows, into Into) error {
+	var start event.Time
+	var commit, sheet int64
+	var data sql.RawBytes
+	if err := rows.Scan((*int64)(&start), &commit, &sheet, &data); err != nil {
+		return err
 	}
-	return min(last.CompleteThrough, to), err
+	if err := a.page.Parse(data); err != nil {
+		return err
+	}
+	for i, tenant := range a.page.Tenants {
+		if a.tenant != "" && tenant != a.tenant {
+			continue
+		}
+		total := into(tenant, start)
+		if total == nil {
+			continue
+		}
+		stored, err := a.page.Row(i, &a.row)
+		if err != nil {
+			return err
+		}
+		total.AddRow(&a.row, stored.Count > 0)
+		if stored.Count > 0 && total.WantsLines() {
+			a.want(start, pieceKey{commit, firstPiece(&a.page, sheet, stored)}, stored.Count, total)
+		}
+	}
+	return nil
+}
+
+// want notes the pieces that have the lines of the present row.
+func (a *adding) want(start event.Time, key pieceKey, count int, total *sums.Total) {
+	if total.OmitIfOver(count); !total.WantsLines() {
+		return
+	}
+	for ; count > 0; count, key.number = count-LinesPerPart, key.number+1 {
+		at := len(a.wanted) - 1
+		if at < 0 || a.wanted[at].pieceKey != key {
+			var known bool
+			if at, known = a.places[key]; !known {
+				at, a.places[key] = len(a.wanted), len(a.wanted)
+				a.wanted = append(a.wanted, wantedPiece{start: start, pieceKey: key})
+			}
+		}
+		a.wanted[at].parts = append(a.wanted[at].parts, wantedPart{a.row.Tenant, min(count, LinesPerPart), total})
+	}
+}
+
+// addLines reads the wanted pieces. One that is missing comes as NULL, and so is noticed.
+func (a *adding) addLines(ctx context.Context, q querier) error {
+	if len(a.wanted) == 0 {
+		return nil
+	}
+	keys := make([][3]int64, len(a.wanted))
+	for i, w := range a.wanted {
+		keys[i] = [3]int64{int64(w.start), w.commitNumber, w.number}
+	}
+	_, err := all(ctx, q, a.db.selectListedPieces(a.db.format()), []any{jsonText(keys)}, func(rows *sql.Rows) (struct{}, error) {
+		var place int
+		var words, text sql.RawBytes
+		if err := rows.Scan(&place, &words, &text); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, a.addPiece(&a.wanted[place], words, text)
+	})
+	return err
+}
+
+func (a *adding) addPiece(wanted *wantedPiece, words, text []byte) error {
+	if text == nil {
+		return lacksLines(wanted.parts[0].tenant, wanted.start)
+	}
+	piece, err := billtext.ParsePiece(words, text)
+	if err != nil {
+		return err
+	}
+	for _, part := range wanted.parts {
+		count, err := a.parser.Each(piece, part.tenant, part.total.AddLine)
+		if err != nil {
+			return err
+		}
+		if count != part.count {
+			return lacksLines(part.tenant, wanted.start)
+		}
+	}
+	return nil
+}
+
+// selectListedPieces is a query for the pieces in $1, a JSON array of [window, commit, number]. It gives each one's index in
+// that, its words and its lines. The subqueries leave the planner no choice but a lookup for each.
+func (d *dialect) selectListedPieces(format int) string {
+	const (
+		listed = `(SELECT {index} AS place, CAST({field 0 of line} AS BIGINT) AS w, CAST({field 1 of line} AS BIGINT) AS c, CAST({field 2 of line} AS BIGINT) AS n
+			FROM (SELECT CAST($1 AS TEXT) AS lines) AS list, {lines}) AS listed`
+		inBatch = " WHERE window_start = w AND batch = (SELECT batch FROM line_batches WHERE window_start = w AND commit_number = c) AND "
+	)
+	column := func(name string) string { return "(SELECT " + name + " FROM line_pieces" + inBatch + "piece = n)" }
+	words, lines := column("words"), column("lines")
+	if d.hasPages(format) {
+		words = fmt.Sprintf("CASE n & %d WHEN 0 THEN %s END", int64(pagedBit), words)
+		lines = fmt.Sprintf("CASE n & %d WHEN 0 THEN %s ELSE (SELECT data FROM bill_pages %s sheet = n >> 32 AND page = n & %d) END",
+			int64(pagedBit), column("convert_to(lines, 'UTF8')"), inBatch, pagedBit-1)
+	}
+	return d.schema.Expand("SELECT place, " + words + ", " + lines + " FROM " + listed)
 }

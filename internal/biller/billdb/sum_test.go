@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -18,13 +19,22 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
+// sumOf adds up a tenant's rows in [from, to), by their subtotals if it can.
+func sumOf(t testing.TB, db *DB, tenant string, from, to event.Time, withLines bool) (*sums.Total, error) {
+	total := new(sums.Total)
+	if withLines {
+		total.MostLines = math.MaxInt
+	}
+	return total, db.AddTenantRows(t.Context(), tenant, Span{from, to, to}, func(string, event.Time) *sums.Total { return total })
+}
+
 func hourStart(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * time.Hour) }
 
-// plainSums has every amount that is not 0, by tenant, line and name. It shares no arithmetic or decoder with Sum.
+// plainSums has every amount that is not 0, by tenant, line and name. It shares no arithmetic or decoder with AddTenantRows.
 type plainSums map[string]*big.Int
 
-func (p plainSums) add(key string, n *big.Int, sign int64) {
-	sum := new(big.Int).Mul(n, big.NewInt(sign))
+func (p plainSums) add(key string, n *big.Int) {
+	sum := new(big.Int).Set(n)
 	if p[key] != nil {
 		sum.Add(sum, p[key])
 	}
@@ -33,67 +43,36 @@ func (p plainSums) add(key string, n *big.Int, sign int64) {
 	}
 }
 
-func (p plainSums) addLine(key string, l billing.RowLine, sign int64) {
+func (p plainSums) addLine(key string, l billing.RowLine) {
 	for name, n := range map[string]*big.Int{"running": l.RunningUS, "vcpu": l.VCPUMilliUS, "memory": l.MemoryMiBUS} {
-		p.add(key+" "+name, n, sign)
+		p.add(key+" "+name, n)
 	}
 	for name, n := range l.SizesUS {
-		p.add(key+" size "+name, n, sign)
+		p.add(key+" size "+name, n)
 	}
 	for name, n := range l.Values {
-		p.add(key+" meter "+name, n, sign)
+		p.add(key+" meter "+name, n)
 	}
 }
 
-func (p plainSums) addRow(tenant string, events uint64, whole billing.RowLine, lines []billing.RowLine, sign int64) {
-	p.add(tenant+" events", new(big.Int).SetUint64(events), sign)
-	p.addLine(tenant+" whole", whole, sign)
+func (p plainSums) addRow(tenant string, events uint64, whole billing.RowLine, lines []billing.RowLine) {
+	p.add(tenant+" events", new(big.Int).SetUint64(events))
+	p.addLine(tenant+" whole", whole)
 	for _, l := range lines {
-		p.addLine(fmt.Sprint(tenant, l.Dimensions), l, sign)
+		p.addLine(fmt.Sprint(tenant, l.Dimensions), l)
 	}
 }
 
-// postedRow is a row or adjustment of the window at start. A row is for its own window.
-type postedRow struct {
-	billing.Row
-	adjusts event.Time
-}
-
-func postedRowOf(line *billing.Line, start, adjusts event.Time) postedRow {
-	row := testkit.Must(line.RowWithLines(start, start.Add(time.Hour)))
+func rowOfHour(line *billing.Line, n int) billing.Row {
+	row := testkit.Must(line.RowWithLines(hourStart(n), hourStart(n+1)))
 	if row.Lines == nil {
 		row.Lines = []billing.RowLine{row.Whole()}
 	}
-	return postedRow{row, adjusts}
-}
-
-func wantedSums(all []postedRow, q SumQuery) plainSums {
-	want := plainSums{}
-	counts := func(t event.Time) int64 {
-		if q.From <= t && t < q.To {
-			return 1
-		}
-		return 0
-	}
-	for _, w := range all {
-		sign := counts(w.Start)
-		if w.adjusts != event.Unset {
-			if sign = counts(w.adjusts) - sign; w.Start >= q.AsUsed {
-				continue
-			}
-		}
-		if !q.Lines {
-			w.Lines = nil
-		}
-		if sign != 0 && (q.Tenant == "" || q.Tenant == w.Tenant) {
-			want.addRow(w.Tenant, w.Events, w.Whole(), w.Lines, sign)
-		}
-	}
-	return want
+	return row
 }
 
 // writeOddHours commits more windows than one batch has, and more tenants than one read has. In PostgreSQL the first are JSON.
-func writeOddHours(t *testing.T, db *DB, r *rand.Rand, hours int) (all []postedRow) {
+func writeOddHours(t *testing.T, db *DB, r *rand.Rand, hours int) (all []billing.Row) {
 	session := load(t, db)
 	for n := range hours {
 		count := r.IntN(12)
@@ -107,13 +86,13 @@ func writeOddHours(t *testing.T, db *DB, r *rand.Rand, hours int) (all []postedR
 		r.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 		write := hour(n, rows...)
 		for i := range rows {
-			all = append(all, postedRowOf(&rows[i], hourStart(n), event.Unset))
+			all = append(all, rowOfHour(&rows[i], n))
 		}
+		// A row includes its adjustments, so a sum must not count these.
 		for _, adjusted := range []int{n - 1 - 3 - r.IntN(hours), n - 1 - r.IntN(3)} {
 			for _, row := range oddRows(r, r.IntN(14)) {
 				row.Events = 0
 				write.Windows[0].Adjustments = append(write.Windows[0].Adjustments, billing.Adjustment{For: hourStart(adjusted), Line: row})
-				all = append(all, postedRowOf(&row, hourStart(n), hourStart(adjusted)))
 			}
 		}
 		session.writesText = n < 20
@@ -130,33 +109,34 @@ func TestSumsEqualWhatWasWritten(t *testing.T) {
 		testkit.Must(db.BeginListing(t.Context()))
 		for n := range 40 {
 			first := r.IntN(hours)
-			q := SumQuery{From: hourStart(first), To: hourStart(first + 1 + r.IntN(min(hours-first, 1<<r.IntN(7)))), Lines: n&1 == 0}
+			from, to, withLines := hourStart(first), hourStart(first+1+r.IntN(min(hours-first, 1<<r.IntN(7)))), n&1 == 0
 			if n&4 == 0 {
-				q.From, q.To = []event.Time{event.Unset, hourStart(0), hourStart(1), hourStart(24)}[r.IntN(4)], hourStart([]int{47, 48, hours}[r.IntN(3)])
-			}
-			if n&2 == 0 {
-				q.AsUsed = max(q.To, hourStart(hours-r.IntN(10)))
-			}
-			if n >= 24 {
-				q.Tenant = []string{all[r.IntN(10)].Tenant, all[len(all)-1].Tenant, "tenant-0000000"}[n%3]
+				from, to = []event.Time{event.Unset, hourStart(0), hourStart(1), hourStart(24)}[r.IntN(4)], hourStart([]int{47, 48, hours}[r.IntN(3)])
 			}
 			if n == 8 { // then they are for the first two days, but for one run of the first
 				testkit.Must(db.MakeSubtotals(t.Context(), func() {}))
 				testkit.Must(db.sql.Exec("DELETE FROM subtotals WHERE day_start = $1 AND first_sheet > 0", int64(hourStart(0))))
 			}
-			got, seen := plainSums{}, map[string]bool{}
-			testkit.Check(t, db.Sum(t.Context(), q, func(tenant string, total *sums.Total) error {
-				if seen[tenant] {
-					t.Errorf("%+v gives %q twice", q, tenant)
+			tenants := map[string]bool{all[len(all)-1].Tenant: true, "tenant-0000000": true, "nobody": true}
+			for range 8 {
+				tenants[all[r.IntN(len(all))].Tenant] = true
+			}
+			got, want := plainSums{}, plainSums{}
+			for tenant := range tenants {
+				total := testkit.Must(sumOf(t, db, tenant, from, to, withLines))
+				got.addRow(tenant, total.Events, total.Whole(), total.Lines())
+			}
+			for _, row := range all {
+				if !withLines {
+					row.Lines = nil
 				}
-				seen[tenant] = true
-				got.addRow(tenant, total.Events, total.Whole(), total.Lines(), 1)
-				return nil
-			}))
-			want := wantedSums(all, q)
+				if tenants[row.Tenant] && from <= row.Start && row.Start < to {
+					want.addRow(row.Tenant, row.Events, row.Whole(), row.Lines)
+				}
+			}
 			for _, key := range slices.Concat(slices.Collect(maps.Keys(want)), slices.Collect(maps.Keys(got))) {
 				if got[key] == nil || want[key] == nil || got[key].Cmp(want[key]) != 0 {
-					t.Fatalf("%+v: %q is %v, want %v", q, key, got[key], want[key])
+					t.Fatalf("from %v to %v, %q is %v, want %v", from, to, key, got[key], want[key])
 				}
 			}
 		}
@@ -175,11 +155,7 @@ func TestASubtotalCountsOnlyUntilItsDayIsClosedAgain(t *testing.T) {
 		}
 		check := func(when string, wantMade int, want uint64) {
 			t.Helper()
-			var events uint64
-			testkit.Check(t, db.Sum(t.Context(), SumQuery{To: hourStart(50)}, func(_ string, total *sums.Total) error {
-				events += total.Events
-				return nil
-			}))
+			events := testkit.Must(sumOf(t, db, rows[0].Tenant, event.Unset, hourStart(50), false)).Events
 			if made := testkit.Must(db.MakeSubtotals(t.Context(), func() {})); events != want || made != wantMade {
 				t.Errorf("%s, the sum has %d events and %d subtotals are made; want %d and %d", when, events, made, want, wantMade)
 			}
@@ -193,33 +169,17 @@ func TestASubtotalCountsOnlyUntilItsDayIsClosedAgain(t *testing.T) {
 	})
 }
 
-// A sum does not count the large tables, so it must notice by itself what a restore has left out of them.
-func TestASumRefusesADatabaseThatLacksItsRows(t *testing.T) {
+func TestASumRefusesADatabaseThatLacksItsLines(t *testing.T) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
-		for _, table := range []string{"sheets", "tenants", "line_batches", "windows", "pieces"} {
-			db := openNew(t, fresh())
-			session := load(t, db)
-			for n := range 3 {
-				testkit.Check(t, session.Write(t.Context(), hour(n, rowsWithLines(2, 2)...)))
-			}
-			condition := fmt.Sprint(" WHERE window_start = ", int64(hourStart(1)))
-			switch table {
-			case "tenants":
-				condition = " WHERE number = 0"
-			case "pieces":
-				table = map[*dialect]string{sqlite: "line_pieces", postgres: "bill_pages"}[db.dialect]
-			}
-			testkit.Must(db.sql.Exec("DELETE FROM " + table + condition))
-			for _, tenant := range []string{"", "tenant-0000000"} {
-				err := db.CheckForSum(t.Context(), tenant, hourStart(0), hourStart(3))
-				if err == nil {
-					q := SumQuery{Tenant: tenant, From: hourStart(0), To: hourStart(3), Lines: true}
-					err = db.Sum(t.Context(), q, func(string, *sums.Total) error { return nil })
-				}
-				if !errors.Is(err, billing.ErrBadState) {
-					t.Errorf("without a row of %s, the sum for %q gives %v", table, tenant, err)
-				}
-			}
+		db := openNew(t, fresh())
+		session := load(t, db)
+		for n := range 3 {
+			testkit.Check(t, session.Write(t.Context(), hour(n, rowsWithLines(2, 2)...)))
+		}
+		pieces := map[*dialect]string{sqlite: "line_pieces", postgres: "bill_pages"}[db.dialect]
+		testkit.Must(db.sql.Exec("DELETE FROM "+pieces+" WHERE window_start = $1", int64(hourStart(1))))
+		if _, err := sumOf(t, db, "tenant-0000000", hourStart(0), hourStart(3), true); !errors.Is(err, billing.ErrBadState) {
+			t.Errorf("the sum gives %v", err)
 		}
 	})
 }

@@ -24,8 +24,6 @@ type Stay struct {
 	Usage
 	Sizes      sets.Sizes
 	Dimensions sets.Dimensions
-	// Charged has the stretches that make up the Usage, in order. Only their times and Size are of use.
-	Charged []rules.Cover
 }
 
 // Explain returns a tenant's stays that touch [from, to), by sandbox and then time. It reads a
@@ -81,7 +79,7 @@ func (b *Book) staysOf(verdict *rules.Verdict, from, to event.Time) [][]Stay {
 		last := &divided[c.Stay][len(divided[c.Stay])-1]
 		next := *last
 		next.Sizes, next.Dimensions = c.Sets.Sizes(&b.Sets), c.Sets.Dimensions(&b.Sets)
-		if next.Sizes == last.Sizes && next.Dimensions == last.Dimensions || c.From == last.From {
+		if next == *last || c.From == last.From {
 			*last = next
 			continue
 		}
@@ -95,11 +93,7 @@ func (b *Book) staysOf(verdict *rules.Verdict, from, to event.Time) [][]Stay {
 		for at[c.Stay]+1 < len(parts) && parts[at[c.Stay]+1].From <= c.From {
 			at[c.Stay]++
 		}
-		if c.From, c.To = max(c.From, from), min(c.To, to); c.From < c.To {
-			part := &parts[at[c.Stay]]
-			part.charge(&c.Size, c.To-c.From)
-			part.Charged = append(part.Charged, c)
-		}
+		parts[at[c.Stay]].charge(&c.Size, max(min(c.To, to)-max(c.From, from), 0))
 	}
 	return divided
 }

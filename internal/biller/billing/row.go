@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math/big"
 
-	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
@@ -18,12 +17,6 @@ type RowLine struct {
 	MemoryMiBUS *big.Int
 	SizesUS     map[string]*big.Int // without sums of 0; nil if none is left
 	Values      map[string]*big.Int // likewise
-}
-
-// Public returns the line as the stream has it. The two share their numbers and maps.
-func (l *RowLine) Public() bills.Line {
-	amounts := bills.Amounts{RunningUS: l.RunningUS, VCPUMilliUS: l.VCPUMilliUS, MemoryMiBUS: l.MemoryMiBUS, Values: l.Values, SizesUS: l.SizesUS}
-	return bills.Line{Dimensions: l.Dimensions, Amounts: amounts}
 }
 
 // StoredLines says where the database has a row's lines. Count is 0 if it has none.

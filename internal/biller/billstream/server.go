@@ -73,12 +73,8 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	limit, badLimit := httpapi.Limit(query, bills.DefaultLimit)
 	wait, badWait := httpapi.Wait(query)
 	at, badCursor := parseCursor(bills.Cursor(query.Get("cursor")))
-	if err := cmp.Or(httpapi.CheckParams(query, "cursor", "wait", "limit", "adjustments"), badLimit, badWait, badCursor); err != nil {
+	if err := cmp.Or(httpapi.CheckParams(query, "cursor", "wait", "limit"), badLimit, badWait, badCursor); err != nil {
 		return err
-	}
-	adjustments, err := strconv.ParseBool(cmp.Or(query.Get("adjustments"), "false"))
-	if err != nil {
-		return cell.Errorf(cell.Invalid, "adjustments must be true or false")
 	}
 	if !s.followers.TryAcquire(1) {
 		w.Header().Set("Connection", "close") // to leave the listener room for health checks
@@ -87,8 +83,8 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	defer s.followers.Release(1)
 
 	var body net.Buffers
-	_, err = s.stream.await(ctx, at, wait, func(at position) (walked *walk, err error) {
-		walked, body, err = s.build(ctx, at, limit, adjustments)
+	_, err := s.stream.await(ctx, at, wait, func(at position) (walked *walk, err error) {
+		walked, body, err = s.build(ctx, at, limit)
 		return walked, err
 	})
 	if err != nil && cell.CodeOf(err) == "" {
@@ -101,7 +97,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 }
 
 // build waits for a turn, and then reads and encodes a page.
-func (s *Server) build(ctx context.Context, at position, limit int, adjustments bool) (*walk, net.Buffers, error) {
+func (s *Server) build(ctx context.Context, at position, limit int) (*walk, net.Buffers, error) {
 	const linesOfSmallPage = 100
 	if err := s.turn.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
@@ -112,7 +108,6 @@ func (s *Server) build(ctx context.Context, at position, limit int, adjustments 
 	if s.unsent.Load() > s.maxUnsent {
 		size = sizeOf(limit, linesOfSmallPage)
 	}
-	size.adjustments = adjustments
 	walked, err := s.stream.walk(ctx, at, size)
 	if err != nil {
 		return nil, nil, err

@@ -19,10 +19,7 @@ const (
 )
 
 // pageSize says when a page is full. rows also limits its windows.
-type pageSize struct {
-	rows, lines int
-	adjustments bool // as in Stream, for this page alone
-}
+type pageSize struct{ rows, lines int }
 
 // sizeOf takes a follower's limit of rows, in which 0 means the default.
 func sizeOf(limit, lines int) pageSize {
@@ -67,7 +64,7 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
 		return nil, err
 	}
-	if s.Adjustments || size.adjustments {
+	if s.Adjustments {
 		if w.adjustments, w.adjusted, err = db.Adjustments(ctx, w.parts); err != nil {
 			return nil, err
 		}

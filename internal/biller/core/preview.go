@@ -17,7 +17,6 @@ var ErrUnread = errors.New("the biller has yet to read from its cells")
 // Previewer is those methods of an Intake that any goroutine may call.
 type Previewer interface {
 	Wanted(tenants []string) *tags.Wanted
-	Tenants() []string
 	Preview(billing.Question) (billing.Answer, error)
 	WindowLength() time.Duration
 	BookBytes() int64
@@ -41,9 +40,6 @@ func (in *Intake) Wanted(tenants []string) *tags.Wanted {
 	}
 	return tags.Only(numbers...)
 }
-
-// Tenants returns all that the biller has met since it loaded its state. It may overlap with any method.
-func (in *Intake) Tenants() []string { return in.book.Tenants.All() }
 
 // Preview is that of billing.Book, without the windows that Config.From leaves out. It may overlap with
 // any method of the Intake or the Closer but Discard.

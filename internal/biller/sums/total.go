@@ -1,4 +1,4 @@
-// Package sums adds up rows and their lines exactly. It serves `bills --sum`, the usage API and the fleet page.
+// Package sums adds up rows and their lines exactly. It serves the usage API and the subtotals of each day.
 package sums
 
 import (
@@ -19,8 +19,6 @@ type Total struct {
 	// MostLines is how many lines it may have. With more it keeps none, and sets LinesOmitted.
 	MostLines    int
 	LinesOmitted bool
-	// Group, if set, says which line each set of dimensions counts in.
-	Group *Grouping
 	// Within, if set, is given all that this Total is given.
 	Within *Total
 
@@ -56,7 +54,7 @@ func (t *Total) AddLine(line *lines.Line) {
 		if t.MostLines == 0 || t.LinesOmitted {
 			continue
 		}
-		dimensions, sum := t.lines.At(t.Group.of(line.Dimensions))
+		dimensions, sum := t.lines.At(line.Dimensions)
 		sum.Dimensions = dimensions
 		add(sum, line)
 		if t.lines.Len() > t.MostLines {
@@ -65,15 +63,10 @@ func (t *Total) AddLine(line *lines.Line) {
 	}
 }
 
-// AddMeter adds to one meter, and to no line.
-func (t *Total) AddMeter(name string, amount int64) {
-	t.addWhole(0, &lines.Line{Meters: []lines.Named{{Name: name, Sum: wide.OfInt(amount)}}})
-}
-
 // OmitIfOver is given how many lines a row has. If those alone are too many, they need not be read.
 func (t *Total) OmitIfOver(count int) {
 	for ; t != nil; t = t.Within {
-		if t.Group == nil && count > t.MostLines {
+		if count > t.MostLines {
 			t.OmitLines()
 		}
 	}
@@ -92,24 +85,6 @@ func (t *Total) Add(more *Total) {
 	}
 	for ; more.LinesOmitted && t != nil; t = t.Within {
 		t.OmitLines()
-	}
-}
-
-// Negate turns the sign of every amount.
-func (t *Total) Negate() {
-	negate := func(line *lines.Line) {
-		for i, sum := range line.Time {
-			line.Time[i] = sum.Times(-1)
-		}
-		for _, named := range [][]lines.Named{line.Sizes, line.Meters} {
-			for i := range named {
-				named[i].Sum = named[i].Sum.Times(-1)
-			}
-		}
-	}
-	negate(&t.whole)
-	for _, line := range t.lines.All {
-		negate(line)
 	}
 }
 

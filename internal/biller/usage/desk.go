@@ -76,32 +76,18 @@ func (d *desk) run(ctx context.Context) {
 
 // viewOf returns a tenant's open windows.
 func (d *desk) viewOf(ctx context.Context, tenant string) (*view, error) {
-	views, err := d.viewsOf(ctx, []string{tenant})
-	return views[0], err
-}
-
-// viewsOf is viewOf for several tenants, which share previews.
-func (d *desk) viewsOf(ctx context.Context, tenants []string) ([]*view, error) {
-	views, requests := make([]*view, len(tenants)), make([]*request, len(tenants))
-	for i, tenant := range tenants {
-		views[i], requests[i] = d.ask(tenant)
+	recent, r := d.ask(tenant)
+	if recent != nil {
+		return recent, nil
 	}
-	for i, r := range requests {
-		if r == nil {
-			continue
-		}
-		select {
-		case <-r.done:
-			if views[i] = r.view; r.err != nil {
-				return views, r.err
-			}
-		case <-d.stopped:
-			return views, errLoading
-		case <-ctx.Done():
-			return views, ctx.Err()
-		}
+	select {
+	case <-r.done:
+		return r.view, r.err
+	case <-d.stopped:
+		return nil, errLoading
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return views, nil
 }
 
 // ask returns a view that is recent enough, or else a request to wait for.

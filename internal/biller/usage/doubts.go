@@ -51,21 +51,23 @@ func noteOpenLosses(reply *bills.Usage, fleet *survey.Fleet, lostCells []billdb.
 	}
 }
 
-// leftOutBefore returns Unset, unless `tally --from` has left out some of a range.
-func (s *Server) leftOutBefore(ctx context.Context, d *desk, from, closedThrough event.Time) (event.Time, error) {
+// noteLeftOut says so if `tally --from` has left out some of a range.
+func (s *Server) noteLeftOut(ctx context.Context, d *desk, reply *bills.Usage, from event.Time) error {
 	first := d.biller.BillsFrom()
 	if from >= first {
-		return event.Unset, nil
+		return nil
 	}
-	if closedThrough <= first { // the database has yet to show whether there was anything to leave out
-		return first, nil
+	if reply.ClosedThrough <= first { // the database has yet to show whether there was anything to leave out
+		reply.LeftOutBefore = first
+		return nil
 	}
 	if d.leftOut.Load() == nil {
 		before, err := s.db.Load().LeftOutBefore(ctx)
 		if err != nil {
-			return event.Unset, err
+			return err
 		}
 		d.leftOut.Store(&before)
 	}
-	return *d.leftOut.Load(), nil
+	reply.LeftOutBefore = *d.leftOut.Load()
+	return nil
 }

@@ -3,14 +3,11 @@ package usage
 import (
 	"cmp"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/sums"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
@@ -23,8 +20,6 @@ type query struct {
 	from, to event.Time // to is MaxTime if the request has none
 	hasFrom  bool
 	by       bills.Breakdown
-	zone     *time.Location // of the days
-	groupBy  []string
 	limit    int
 	after    *place // nil for the first page of sandboxes
 }
@@ -34,41 +29,21 @@ func parseQuery(r *http.Request) (q query, err error) {
 	limit, badLimit := httpapi.Limit(values, defaultLimit)
 	from, badFrom := parseEnd("from", values.Get("from"), event.Unset)
 	to, badTo := parseEnd("to", values.Get("to"), event.MaxTime)
-	zone, badZone := sums.Zone(values.Get("tz"))
-	badParams := httpapi.CheckParams(values, "tenant", "from", "to", "by", "period", "tz", "group_by", "cursor", "limit")
+	badParams := httpapi.CheckParams(values, "tenant", "from", "to", "by", "cursor", "limit")
 	if err := cmp.Or(httpapi.CheckQuery(r), badParams, badLimit, badFrom, badTo); err != nil {
 		return q, err
 	}
 	q = query{
 		tenant: values.Get("tenant"), from: from, to: to, hasFrom: values.Get("from") != "",
-		by: bills.Breakdown(values.Get("by")), limit: min(limit, maxLimit), zone: zone,
-	}
-	period := values.Get("period")
-	if period != "" && badZone == nil {
-		if q.hasFrom || values.Get("to") != "" {
-			return q, cell.Errorf(cell.Invalid, "give either period, or from and to")
-		}
-		if q.from, q.to, err = sums.Period(period, zone); err != nil {
-			return q, cell.Errorf(cell.Invalid, "period: %v", err)
-		}
-		q.hasFrom = true
-	}
-	if names := values.Get("group_by"); names != "" {
-		q.groupBy = strings.Split(names, ",")
+		by: bills.Breakdown(values.Get("by")), limit: min(limit, maxLimit),
 	}
 	switch cursor := values.Get("cursor"); {
 	case q.tenant == "":
 		return q, cell.Errorf(cell.Invalid, "give the parameter tenant")
 	case from > to:
 		return q, cell.Errorf(cell.Invalid, "from must not be after to")
-	case q.by != "" && q.by != bills.ByWindow && q.by != bills.ByDay && q.by != bills.BySandbox:
-		return q, cell.Errorf(cell.Invalid, "by %.80q must be window, day or sandbox, or be left out", q.by)
-	case badZone != nil:
-		return q, cell.Errorf(cell.Invalid, "tz: %v", badZone)
-	case q.by != bills.ByDay && period == "" && values.Get("tz") != "":
-		return q, cell.Errorf(cell.Invalid, "tz goes only with by=day or period")
-	case slices.Contains(q.groupBy, "") || len(q.groupBy) > event.MaxDimensions:
-		return q, cell.Errorf(cell.Invalid, "group_by must be the names of up to %d dimensions, with a comma between each two", event.MaxDimensions)
+	case q.by != "" && q.by != bills.ByWindow && q.by != bills.BySandbox:
+		return q, cell.Errorf(cell.Invalid, "by %.80q must be window or sandbox, or be left out", q.by)
 	case q.by != bills.BySandbox && cursor+values.Get("limit") != "":
 		return q, cell.Errorf(cell.Invalid, "cursor and limit go only with by=sandbox")
 	case cursor != "":
@@ -88,10 +63,10 @@ func parseEnd(name, text string, absent event.Time) (t event.Time, err error) {
 }
 
 // checkEnds refuses a range that would divide a window.
-func checkEnds(window time.Duration, ends ...event.Time) error {
-	for _, t := range ends {
+func (q *query) checkEnds(window time.Duration) error {
+	for _, t := range []event.Time{q.from, q.to} {
 		if before := t.Window(window); before != t && t != event.MaxTime {
-			return cell.Errorf(cell.Invalid, "the ends of the range must be ends of windows, and %v is not: give %v or %v", t, before, before.Add(window))
+			return cell.Errorf(cell.Invalid, "from and to must be ends of windows, and %v is not: give %v or %v", t, before, before.Add(window))
 		}
 	}
 	return nil

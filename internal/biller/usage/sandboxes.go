@@ -2,12 +2,10 @@ package usage
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +19,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
-	"github.com/larchpoint/plimsoll/internal/biller/meters"
 	"github.com/larchpoint/plimsoll/internal/biller/sums"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
@@ -33,8 +30,7 @@ import (
 type place struct {
 	Tenant   uint64 // a hash of the name
 	From, To event.Time
-	Billed   event.Time // how far the first page's checkpoint had billed the tenant
-	Next     ident.Key  // the lowest key that has yet to be listed
+	Next     ident.Key // the lowest key that has yet to be listed
 }
 
 var errBadCursor = cell.Errorf(cell.BadCursor, "cursor must be the cursor of a page of this tenant's sandboxes, unchanged, or be left out")
@@ -58,18 +54,16 @@ func parsePlace(cursor, tenant string) (*place, error) {
 }
 
 // listSandboxes gives a reply its page of sandboxes.
-func (s *Server) listSandboxes(ctx context.Context, reply *bills.Usage, q *query) error {
+func (s *Server) listSandboxes(ctx context.Context, reply *bills.Usage, q *query, from event.Time) error {
 	// A page ends early once it has taken this long, so that others get their turn.
 	const longestPage, growth = 500 * time.Millisecond, 2
 	if err := s.sandboxTurns.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.sandboxTurns.Release(1)
-	at := place{Tenant: xxh3.HashString(q.tenant), From: q.from, To: q.to}
+	at := place{Tenant: xxh3.HashString(q.tenant), From: from, To: q.to}
 	if q.after != nil {
 		at = *q.after
-	} else if s.metered != nil && s.metered.omitted != "" {
-		s.metered = nil // a new listing tries again
 	}
 	reply.Sandboxes = []bills.SandboxUsage{}
 	for began, count := time.Now(), 1; ; count *= growth {
@@ -83,13 +77,9 @@ func (s *Server) listSandboxes(ctx context.Context, reply *bills.Usage, q *query
 		if reached < at.To && (q.after != nil || count > 1) {
 			return cell.Errorf(cell.Unavailable, "the database's last checkpoint has gone back to %v since the first page", reached)
 		}
-		at.To, at.Billed = min(at.To, reached), cmp.Or(at.Billed, reached)
-		found, err := s.metersOf(ctx, meters.Query{Tenant: q.tenant, From: at.From, To: at.To, Billed: at.Billed})
-		if err != nil {
-			return err
-		}
-		reply.SandboxesAsOf, reply.MetersOmitted = at.To, found.omitted
-		if isFull := at.fill(reply, stays, found.in(shards), q.limit); isFull {
+		at.To = min(at.To, reached)
+		reply.SandboxesAsOf = at.To
+		if isFull := at.fill(reply, stays, q.limit); isFull {
 			break
 		}
 		if shards.End == ident.Shards {
@@ -103,40 +93,25 @@ func (s *Server) listSandboxes(ctx context.Context, reply *bills.Usage, q *query
 	return nil
 }
 
-// fill adds the sandboxes of some stays and meters to a page, from p.Next on. If one does not fit, it makes that the next and reports true.
-func (p *place) fill(page *bills.Usage, stays []billing.Stay, metered []meteredSandbox, limit int) (isFull bool) {
-	type sandbox struct {
-		name string
-		sums.Total
-	}
-	sandboxes := map[ident.Key]*sandbox{}
-	totalOf := func(key ident.Key, name string) *sums.Total {
-		if bytes.Compare(key[:], p.Next[:]) < 0 {
-			return nil
-		}
-		if sandboxes[key] == nil {
-			sandboxes[key] = &sandbox{name: name}
-		}
-		return &sandboxes[key].Total
-	}
-	for i := range stays {
-		if stay := &stays[i]; stay.Usage != (billing.Usage{}) {
-			row := billing.Line{Usage: stay.Usage}
-			for name, amount := range stay.Sizes.All {
-				row.Sizes = append(row.Sizes, lines.Named{Name: name, Sum: stay.Running.Times(amount)})
-			}
-			totalOf(stay.Key, stay.Sandbox).AddRow(&row, false)
-		}
-	}
-	for _, m := range metered {
-		totalOf(m.key, m.name).Add(m.total)
-	}
-	for _, key := range slices.SortedFunc(maps.Keys(sandboxes), func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) }) {
+// fill adds the sandboxes of some stays to a page, from p.Next on. If one does not fit, it makes that the next and reports true.
+func (p *place) fill(page *bills.Usage, stays []billing.Stay, limit int) (isFull bool) {
+	stays = slices.DeleteFunc(stays, func(s billing.Stay) bool { return s.Usage == billing.Usage{} || bytes.Compare(s.Key[:], p.Next[:]) < 0 })
+	slices.SortFunc(stays, func(a, b billing.Stay) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	for len(stays) > 0 {
+		first := &stays[0]
 		if len(page.Sandboxes) == limit {
-			p.Next = key
+			p.Next = first.Key
 			return true
 		}
-		page.Sandboxes = append(page.Sandboxes, bills.SandboxUsage{Sandbox: sandboxes[key].name, Amounts: amountsOf(sandboxes[key].Whole())})
+		var total sums.Total
+		for ; len(stays) > 0 && stays[0].Key == first.Key; stays = stays[1:] {
+			row := billing.Line{Usage: stays[0].Usage}
+			for name, amount := range stays[0].Sizes.All {
+				row.Sizes = append(row.Sizes, lines.Named{Name: name, Sum: row.Running.Times(amount)})
+			}
+			total.AddRow(&row, false)
+		}
+		page.Sandboxes = append(page.Sandboxes, bills.SandboxUsage{Sandbox: first.Sandbox, Amounts: amountsOf(total.Whole())})
 	}
 	return false
 }

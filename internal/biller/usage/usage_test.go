@@ -43,8 +43,6 @@ func (*slowBiller) Shown() event.Time           { return event.TimeOf(time.Now()
 func (*slowBiller) WindowLength() time.Duration { return time.Hour }
 func (*slowBiller) BookBytes() int64            { return 1 << 30 }
 
-func (*slowBiller) Tenants() []string { return tenantNames }
-
 func (*slowBiller) LostCells() []core.Loss { return nil }
 
 func (*slowBiller) EverCuts() bool { return false }
@@ -172,7 +170,7 @@ func TestHeldByLeavesOutTheHostsThatHoldOnlyOtherTenants(t *testing.T) {
 }
 
 func TestTooManyLinesAreLeftOutAndTheTotalStays(t *testing.T) {
-	s := &newBreakdown(new(query), time.Hour).closed
+	s := &newBreakdown("", time.Hour).closed
 	for i := range bills.MaxUsageLines + 2 {
 		if i == bills.MaxUsageLines && len(totalOf(s).Lines) != i {
 			t.Errorf("%d lines give %d", i, len(totalOf(s).Lines))
@@ -195,13 +193,7 @@ func FuzzQuery(f *testing.F) {
 	f.Add("tenant=a&by=sandbox&limit=7&cursor=" + (&place{Tenant: xxh3.HashString("a"), To: 5}).cursor())
 	f.Add("tenant=%ff&from=2027-01-04T10:00:00Z&to=2027-01-04T09:00:00%2B01:00")
 	f.Add("tenant=a;by=window&limit=-1")
-	f.Add("tenant=a&by=day&tz=Asia/Tokyo&group_by=a,b")
-	f.Add("from=2027-01-04T10:00:00Z&min=values.a:b:-5&cursor=AAAAAAAA")
 	f.Fuzz(func(t *testing.T, text string) {
-		tenants, err := parseTenantsQuery(&http.Request{URL: &url.URL{RawQuery: text}})
-		if code := cell.CodeOf(err); err != nil && code != cell.Invalid && code != cell.BadCursor || err == nil && (tenants.amount == nil || tenants.least == nil) {
-			t.Errorf("the query of tenants is %+v, with the error %v", tenants, err)
-		}
 		q, err := parseQuery(&http.Request{URL: &url.URL{RawQuery: text}})
 		if code := cell.CodeOf(err); err != nil && code != cell.Invalid && code != cell.BadCursor {
 			t.Errorf("the refusal %v has the code %q", err, code)

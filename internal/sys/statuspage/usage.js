@@ -1,5 +1,4 @@
-// Looks a tenant up in a biller's /v1/usage, and plots its recent windows or the days of a month.
-// The page's address has what was asked, so that it can be shared. The tenant's text is only ever set as text.
+// Looks a tenant up in a biller's /v1/usage, and plots its recent windows. The tenant's text is only ever set as text.
 
 import { get, Part } from "./api.js";
 import { byId, clock, count, dropLines, fill, fillList, lossLines, name, passedHosts, plural, put, resize, showFailure } from "./draw.js";
@@ -8,25 +7,18 @@ import { byId, clock, count, dropLines, fill, fillList, lossLines, name, passedH
 /** @typedef {{running_us: Sum, vcpu_milli_us: Sum, memory_mib_us: Sum, values: Record<string, Sum>, sizes_us: Record<string, Sum>}} Amounts */
 /** @typedef {Amounts & {lines: (Amounts & {dimensions: Record<string, string>})[], lines_omitted?: boolean}} Total */
 /** @typedef {Amounts & {window_start: string, closed: boolean}} Row */
-/** @typedef {{day: string, end: string, closed: boolean, total: Total}} Day */
 /** @typedef {{cell: string, host: string, epoch: number, reason: string}} Holder */
 /** @typedef {{complete_through?: string, passed?: import("./api.js").Passed[], losses?: import("./api.js").Loss[], drops?: import("./api.js").Drop[], unresolved?: number, left_out_before?: string}} Doubts */
-/** @typedef {Doubts & {tenant: string, as_of: string, closed_through?: string, closed: Total, open: Total, windows?: Row[], days?: Day[], held_by: Holder[], silent_cells?: string[]}} Reply */
-/** @typedef {{tenant: string, month: string, tz: string}} View What was asked. With no month, it is the recent windows. */
-/** @typedef {{slot: number, label: string, state: string, amounts: Amounts, lines?: Total}} Bar A window or a day. */
-/** @typedef {{bars: Bar[], slots: number, each: string, first: string, last: string, range: string}} Plot */
-/** @typedef {Reply & Plot & {view: View, windowMS: number}} Usage */
+/** @typedef {Doubts & {tenant: string, as_of: string, closed_through?: string, closed: Total, open: Total, windows: Row[], held_by: Holder[], silent_cells?: string[]}} Reply */
+/** @typedef {Reply & {typed: string, from: number, windowMS: number}} Usage A reply, with the name that was asked for, the start of its range and the length of a window. */
 /** @typedef {{label: string, of: (a: Amounts) => bigint, perUnit: bigint}} Measure Sums stay exact, and are divided by perUnit only to be shown. */
 /** @typedef {{closed_through?: string, window_seconds?: number}} Bills */
 
 const CLOSED_WINDOWS = 24;
 const MOST_LINES = 10;
-const MOST_DAY_LINES = 4;
 const MOST_HOLDERS = 5;
-const MONTH_POLL_MS = 15_000; // a month takes the database far longer than a few windows
 
-/** @type {View} */
-let view = { tenant: "", month: "", tz: "" };
+let tenant = "";
 let chosenLabel = "";
 /** @type {Part<{bills: Bills}> | undefined} */
 let fleet;
@@ -36,49 +28,21 @@ let bills;
 /** @type {Part<Usage>} */
 const usage = new Part(async () => {
   if (fleet?.answer?.bills.window_seconds) bills = fleet.answer.bills;
-  const asked = view;
-  if (!asked.tenant || !bills?.window_seconds) return undefined;
-  if (asked.month && usage.answer?.view === asked && Date.now() - usage.answeredAt < MONTH_POLL_MS) return undefined;
+  if (!tenant || !bills?.window_seconds) return undefined;
   const windowMS = bills.window_seconds * 1000;
+  const typed = tenant;
   const from = bills.closed_through ? Date.parse(bills.closed_through) - CLOSED_WINDOWS * windowMS : 0;
-  /** @type {Record<string, string>} */
-  const range = asked.month ? { by: "day", period: asked.month, tz: asked.tz } : { by: "window", from: new Date(from || windowMS).toISOString() };
-  /** @type {(tenant: string) => Promise<Reply>} */
-  const ask = (tenant) => get(`v1/usage?${new URLSearchParams({ tenant, ...range })}`);
-  /** @type {(reply: Reply) => boolean} */
-  const hasRows = (reply) => Boolean((reply.windows ?? reply.days)?.length);
-  let reply = await ask(asked.tenant);
+  /** @type {(name: string) => Promise<Reply>} */
+  const ask = (name) => get(`v1/usage?${new URLSearchParams({ tenant: name, by: "window", from: new Date(from || windowMS).toISOString() })}`);
+  let reply = await ask(typed);
   // A name may have spaces around it, but a pasted one mostly has them by mistake.
-  if (!hasRows(reply) && ![asked.tenant, ""].includes(asked.tenant.trim())) {
-    const trimmed = await ask(asked.tenant.trim());
-    if (hasRows(trimmed)) reply = trimmed;
+  if (reply.windows.length === 0 && ![typed, ""].includes(typed.trim())) {
+    const trimmed = await ask(typed.trim());
+    if (trimmed.windows.length > 0) reply = trimmed;
   }
-  return { ...reply, ...(asked.month ? plotOfDays(reply, asked) : plotOfWindows(reply, from, windowMS)), view: asked, windowMS };
+  const first = Math.floor(Date.parse(reply.windows[0]?.window_start ?? reply.as_of) / windowMS) * windowMS;
+  return { ...reply, typed, windowMS, from: from || first - CLOSED_WINDOWS * windowMS };
 }, "the biller");
-
-/** @type {(reply: Reply, closed: boolean, endMS: number) => string} */
-const stateOf = ({ complete_through }, closed, endMS) => (!closed ? "open" : complete_through && endMS > Date.parse(complete_through) ? "unproven" : "billed");
-
-/** Takes a start of 0 if no window has closed. @type {(reply: Reply, start: number, windowMS: number) => Plot} */
-function plotOfWindows(reply, start, windowMS) {
-  const { windows = [], as_of } = reply;
-  const from = start || (Math.floor(Date.parse(windows[0]?.window_start ?? as_of) / windowMS) - CLOSED_WINDOWS) * windowMS;
-  const bars = windows.map((w) => {
-    const at = Date.parse(w.window_start);
-    return { slot: (at - from) / windowMS, label: clock(at), state: stateOf(reply, w.closed, at + windowMS), amounts: w };
-  });
-  const slots = Math.max(Math.ceil((Date.parse(as_of) - from) / windowMS), ...bars.map((bar) => bar.slot + 1), 1);
-  return { bars, slots, each: "window", first: clock(from), last: clock(from + slots * windowMS), range: `since ${clock(from)}` };
-}
-
-/** @type {(reply: Reply, view: View) => Plot} */
-function plotOfDays(reply, { month, tz }) {
-  const [year, number] = month.split("-").map(Number);
-  const slots = new Date(Date.UTC(year, number, 0)).getUTCDate();
-  const bars = (reply.days ?? []).map(({ day, end, closed, total }) => (
-    { slot: Number(day.slice(-2)) - 1, label: day, state: stateOf(reply, closed, Date.parse(end)), amounts: total, lines: total }));
-  return { bars, slots, each: "day", first: `${month}-01`, last: `${month}-${slots}`, range: `in ${month} (${tz || "UTC"})` };
-}
 
 /** Quotes a name that has spaces or other characters which would not be seen. @type {(name: string) => string} */
 const visible = (name) => (/^\s|\s$|\s\s|[^\S ]|\p{C}/u.test(name) ? JSON.stringify(name) : name);
@@ -108,17 +72,19 @@ function measuresOf({ closed, open, windowMS }) {
   ];
 }
 
-/** Draws the bars. An adjustment can make one negative, which is then a refund. @type {(plot: Plot, measure: Measure) => void} */
-function showPlot({ bars, slots, each, first, last }, measure) {
-  const values = bars.map((bar) => measure.of(bar.amounts));
+/** Draws a bar for each window. An adjustment can make one negative, which is then a refund. @type {(u: Usage, measure: Measure) => void} */
+function showPlot({ windows, from, windowMS, as_of, complete_through }, measure) {
+  const slots = Math.max(Math.ceil((Date.parse(as_of) - from) / windowMS), ...windows.map((w) => (Date.parse(w.window_start) - from) / windowMS + 1), 1);
+  const values = windows.map(measure.of);
   const [low, high] = [values.reduce((a, b) => (a < b ? a : b), 0n), values.reduce((a, b) => (a > b ? a : b), 0n)];
   const percent = 100 / Number(high - low || 1);
-  resize(byId("usage-plot"), "i", bars.length).forEach((bar, i) => {
-    const { slot, label, state } = bars[i];
+  resize(byId("usage-plot"), "i", windows.length).forEach((bar, i) => {
+    const unproven = complete_through && windows[i].window_start >= complete_through;
+    const state = !windows[i].closed ? "open" : unproven ? "unproven" : "billed";
     bar.className = values[i] < 0 ? `${state} refund` : state;
-    bar.title = `${label}, ${state}: ${values[i] < 0 ? "a refund, " : ""}${amount(values[i], measure)}`;
+    bar.title = `${clock(windows[i].window_start)}, ${state}: ${values[i] < 0 ? "a refund, " : ""}${amount(values[i], measure)}`;
     Object.assign(bar.style, {
-      left: `${(slot / slots) * 100}%`,
+      left: `${((Date.parse(windows[i].window_start) - from) / windowMS / slots) * 100}%`,
       width: `${85 / slots}%`,
       bottom: `${(Math.min(Number(values[i]), 0) - Number(low)) * percent}%`,
       height: `${Math.abs(Number(values[i])) * percent}%`,
@@ -127,36 +93,20 @@ function showPlot({ bars, slots, each, first, last }, measure) {
   byId("usage-plot").style.setProperty("--zero", `${-Number(low) * percent}%`);
   byId("usage-refund").hidden = low === 0n;
   byId("usage-unproven").hidden = !byId("usage-plot").querySelector(".unproven");
-  const scale = `${measure.label} in each ${each}, from ${amount(low, measure)} to ${amount(high, measure)}`;
+  const scale = `${measure.label} in each window, from ${amount(low, measure)} to ${amount(high, measure)}`;
   byId("usage-plot").ariaLabel = scale;
   put(byId("usage-scale"), { text: scale });
-  put(byId("usage-from"), first);
-  put(byId("usage-to"), last);
+  put(byId("usage-from"), clock(from));
+  put(byId("usage-to"), clock(from + slots * windowMS));
 }
 
-/** @type {(line: Total["lines"][number]) => string} */
-const textOf = (line) => Object.entries(line.dimensions).map((pair) => pair.join("=")).join(", ") || "No dimensions";
-
-/** Shows each day's total, and how much of it some lines have. @type {(bars: Bar[], measure: Measure, names: string[]) => void} */
-function showDays(bars, measure, names) {
-  const shown = names.slice(0, MOST_DAY_LINES);
-  const hasOthers = names.length > shown.length;
-  fillList("usage-days-head", "th", ["Day", "State", "All", ...shown, ...(hasOthers ? ["Other lines"] : [])].map((text) => ({ content: { text } })));
-  fill("usage-days", bars.map(({ label, state, amounts, lines }) => {
-    const all = measure.of(amounts);
-    const sums = shown.map((name) => (lines?.lines ?? []).filter((line) => textOf(line) === name).reduce((sum, line) => sum + measure.of(line), 0n));
-    const parts = [...sums, sums.reduce((rest, sum) => rest - sum, all)].map((sum) => (lines?.lines_omitted ? "Too many lines" : amount(sum, measure)));
-    return [label, state, amount(all, measure), ...parts];
-  }));
-}
-
-/** Shows the totals, and the largest lines. Returns the names of all the lines, largest first. @type {(u: Usage, measure: Measure) => string[]} */
+/** Shows the totals, and the largest lines. Returns how many lines it leaves out. @type {(u: Usage, measure: Measure) => number} */
 function showLines({ closed, open }, measure) {
   /** @type {Map<string, [bigint, bigint]>} */
   const lines = new Map();
   [closed, open].forEach((total, side) => {
     for (const line of closed.lines_omitted || open.lines_omitted ? [] : total.lines) {
-      const text = textOf(line);
+      const text = Object.entries(line.dimensions).map((pair) => pair.join("=")).join(", ") || "No dimensions";
       const sums = lines.get(text) ?? [0n, 0n];
       sums[side] += measure.of(line);
       lines.set(text, sums);
@@ -166,7 +116,7 @@ function showLines({ closed, open }, measure) {
   /** @type {[string, [bigint, bigint]][]} */
   const rows = [["All", [measure.of(closed), measure.of(open)]], ...largest.slice(0, MOST_LINES)];
   fill("usage-lines", rows.map(([text, [billed, unbilled]]) => [{ text }, ...[billed, unbilled, billed + unbilled].map((sum) => amount(sum, measure))]));
-  return largest.map(([text]) => text);
+  return Math.max(largest.length - MOST_LINES, 0);
 }
 
 /** @type {(u: Usage, moreLines: number) => string[]} */
@@ -200,75 +150,43 @@ function doubtsAbout({ closed_through, complete_through, passed, held_by, silent
 
 /** @type {() => void} */
 export function showUsage() {
-  const { tenant, month } = view;
-  const answer = usage.answer?.view === view ? usage.answer : undefined;
+  const answer = usage.answer?.typed === tenant ? usage.answer : undefined;
   if (tenant) showFailure("usage-part", usage.failure, answer ? usage.answeredAt : 0);
   else showFailure("usage-part", fleet?.failure, fleet?.answeredAt ?? 0);
-  byId("usage").hidden = !answer?.bars.length;
+  byId("usage").hidden = !answer?.windows.length;
   const doubts = answer ? doubtsAbout(answer) : [];
-  const found = month ? `Usage ${answer?.range} by` : "Tenant";
-  const state = !answer ? "Looking up" : answer.bars.length > 0 ? found : `No ${doubts.length > 0 ? "known " : ""}usage ${answer.range} by`;
-  const prompt = "Enter a tenant's exact name to see its recent windows. Add a month to see its days.";
-  put(byId("usage-tenant"), { text: tenant ? `${state} ${visible(answer?.tenant ?? tenant)}` : prompt });
-  const notes = answer?.bars.length ? showFigures(answer) : [];
+  const state = !answer ? "Looking up" : answer.windows.length > 0 ? "Tenant" : `No ${doubts.length > 0 ? "known " : ""}usage since ${clock(answer.from)} by`;
+  put(byId("usage-tenant"), { text: tenant ? `${state} ${visible(answer?.tenant ?? tenant)}` : "Enter a tenant's exact name to see its recent windows." });
+  const notes = answer?.windows.length ? showFigures(answer) : [];
   fillList("usage-notes", "p", [...notes, ...doubts].map((text) => ({ content: { text } })));
 }
 
 /** Shows the plot and the table, and returns the notes on them. @type {(answer: Usage) => string[]} */
 function showFigures(answer) {
   const measures = measuresOf(answer);
-  const used = measures.find((m) => answer.bars.some((bar) => m.of(bar.amounts)));
+  const used = measures.find((m) => answer.windows.some(m.of));
   const measure = measures.find((m) => m.label === chosenLabel) ?? used ?? measures[0];
   fillList("usage-measure", "option", measures.map((m) => ({ content: { text: m.label } })));
   menu.selectedIndex = measures.indexOf(measure);
   showPlot(answer, measure);
-  const names = showLines(answer, measure);
-  byId("usage-month-table").hidden = !view.month;
-  showDays(view.month ? answer.bars : [], measure, names);
-  return notesOn(answer, names.length - MOST_LINES);
+  return notesOn(answer, showLines(answer, measure));
 }
 
 const menu = /** @type {HTMLSelectElement} */ (byId("usage-measure"));
-
-const [nameInput, monthInput, zoneInput] = ["usage-name", "usage-month", "usage-zone"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
-
-/** Puts the view in the page's address, after the #, which no server logs. */
-function share() {
-  const fields = Object.entries({ ...view, amount: chosenLabel }).filter(([, value]) => value);
-  history.replaceState(null, "", `#${new URLSearchParams(fields)}`);
-  Object.assign(byId("usage-link"), { href: location.href, hidden: !view.tenant });
-}
-
-/** @type {(asked: View, label: string) => void} */
-function lookUp(asked, label) {
-  [view, chosenLabel] = [asked, label];
-  share();
-  usage.refresh();
-  showUsage();
-}
-
-function followLink() {
-  const fields = new URLSearchParams(location.hash.slice(1));
-  const [tenant, month, tz, label] = ["tenant", "month", "tz", "amount"].map((name) => fields.get(name) ?? "");
-  if (!tenant) return;
-  [nameInput.value, monthInput.value, zoneInput.value] = [tenant, month, tz];
-  lookUp({ tenant, month, tz }, label);
-  byId("usage-part").scrollIntoView();
-}
 
 /** Starts the lookup. @type {(ofFleet: Part<{bills: Bills}>) => void} */
 export function watchUsage(ofFleet) {
   fleet = ofFleet;
   byId("usage-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    lookUp({ tenant: nameInput.value, month: monthInput.value, tz: zoneInput.value.trim() }, "");
+    tenant = /** @type {HTMLInputElement} */ (byId("usage-name")).value;
+    chosenLabel = "";
+    usage.refresh();
+    showUsage();
   });
   menu.addEventListener("change", () => {
     chosenLabel = menu.selectedOptions[0].textContent ?? "";
-    share();
     showUsage();
   });
-  addEventListener("hashchange", followLink);
-  followLink();
   void usage.poll(showUsage);
 }

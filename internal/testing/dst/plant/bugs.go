@@ -24,11 +24,10 @@ var bugs = []bug{
 	{"lookback: a recovery keeps numbered blocks", "store/recovery/cutoff.go", "b.Block, err = b.Plain(); err == nil", "_, err = b.Plain(); err == nil"},
 	{"lookback: a backlog does not end it", "store/intake/generations.go", "l.bytes >= size", "false"},
 
-	// Sums of a period. Each is caught by comparing them with what was written.
-	{"sums: a subtotal's day is read again", "biller/billdb/sum_rows.go", "into, days...)", "into, days[:len(days)/2]...)"},
+	// Sums of a tenant's rows. Each is caught by comparing them with what was written.
+	{"sums: a subtotal's day is read again", "biller/billdb/sum.go", "into, days...)", "into, days[:len(days)/2]...)"},
 	{"sums: a subtotal reaches past the range", "biller/billdb/subtotals.go", "day.Add(Day) <= to;", "day < to;"},
 	{"sums: lines that a subtotal lacks are left out", "biller/sums/stored.go", "total.WantsLines() && !hasLines", "false && !hasLines"},
-	{"sums: as used keeps corrections of earlier windows", "biller/billdb/sum.go", "total.Negate()", "_ = total"},
 	{"sums: a name is taken for the one in its place", "biller/sums/total.go", " || to[at].Name != name", ""},
 
 	// The ended lives of a much reused name.

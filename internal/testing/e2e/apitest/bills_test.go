@@ -30,7 +30,7 @@ func (c *contract) followBills(biller string) {
 	c.call(biller, "GET /v1/bills?cursor=junk", "", 400)
 	cursor, seen := "", ""
 	testkit.Retry(c.t, func() error {
-		page := c.call(biller, "GET /v1/bills?limit=2&adjustments=true&wait=1s"+cursor, "", 200)
+		page := c.call(biller, "GET /v1/bills?limit=2&wait=1s"+cursor, "", 200)
 		cursor, seen = fmt.Sprint("&cursor=", page["cursor"]), fmt.Sprint(seen, page)
 		if !strings.Contains(seen, "region:eu") || !strings.Contains(seen, "reason:fire") {
 			return fmt.Errorf("the pages have no line with dimensions, or no window with a loss: %.2000s", seen)

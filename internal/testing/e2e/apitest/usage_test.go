@@ -5,8 +5,6 @@ import (
 	"math/big"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +14,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/cli"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -27,14 +24,10 @@ func (c *contract) askUsage(biller string) {
 	for _, query := range []string{"", "tenant=acme&from=2020-01-01T00:00:00.5Z", "tenant=acme&by=sandbox&cursor=junk", "tenant=acme&from=2021-01-01T00:00:00Z&to=" + longAgo} {
 		c.call(biller, "GET /v1/usage?"+query, "", 400)
 	}
-	for _, by := range []string{"", "&by=window", "&by=day&tz=Asia/Tokyo&group_by=region", "&by=sandbox&limit=1"} {
+	for _, by := range []string{"", "&by=window", "&by=sandbox&limit=1"} {
 		if reply := c.call(biller, "GET /v1/usage?tenant=acme&from="+longAgo+by, "", 200); !strings.Contains(fmt.Sprint(reply["closed"]), "region:eu") {
 			c.t.Errorf("the closed usage has no line with dimensions: %v", reply)
 		}
-	}
-	c.call(biller, "GET /v1/usage/tenants?from="+longAgo+"&min=seconds:1", "", 400)
-	if reply := c.call(biller, "GET /v1/usage/tenants?from="+longAgo+"&min=running_us:0", "", 200); !strings.Contains(fmt.Sprint(reply), "tenant:acme") {
-		c.t.Errorf("the tenants are %v", reply)
 	}
 }
 
@@ -142,78 +135,6 @@ func TestThePagesOfATenantsSandboxesListEachOnceAsOfOneCheckpoint(t *testing.T) 
 	}
 }
 
-// A meter that is reported late counts in the window that it is for, as it does in a sum as used.
-func TestEachSandboxsMetersAddUpToTheSumAsUsed(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	shop, db := openTokenShop(t), filepath.Join(t.TempDir(), "bills.db")
-	addr, _ := startBiller(t, shop.store, db)
-	biller := testkit.Must(reader.OpenBiller(reader.BillerOptions{Addresses: []string{addr}}))
-	defer biller.Close()
-	use := func(tenant, sandbox string, at event.Time, tokens int64) event.Time {
-		e := event.Event{Type: event.Usage, Tenant: tenant, Sandbox: sandbox, Time: at, Values: []event.Value{{Name: "tokens", Amount: tokens}}}
-		return testkit.Must(shop.journal.Append(t.Context(), []event.Event{e}))[0].Time
-	}
-	query := bills.UsageQuery{Tenant: "acme", From: testkit.Must(event.ParseTime(longAgo)), By: bills.BySandbox}
-	awaitSaved := func(after event.Time) (u *bills.Usage) {
-		testkit.Eventually(t, "a checkpoint", func() bool {
-			u = testkit.Must(biller.Usage(testkit.Context(t), query))
-			return u.ClosedThrough > after && u.SandboxesAsOf > after
-		})
-		return u
-	}
-	began := shop.claim(2)
-	use("acme", "sb0", 0, 1)
-	use("other", "sb0", 0, 10_000)
-	use("acme", "", 0, 20)
-	end := awaitSaved(use("acme", "gateway", 0, 300)).ClosedThrough
-	use("acme", "sb0", began, 4000)
-	awaitSaved(use("acme", "sb0", 0, 50_000)) // after the range
-
-	query.To, query.Limit = end, 1
-	var got []string
-	for more := true; more; more = query.Cursor != "" {
-		page := testkit.Must(biller.Usage(testkit.Context(t), query))
-		for _, s := range page.Sandboxes {
-			got = append(got, fmt.Sprint(s.Sandbox, " ", s.Values["tokens"], " ", s.RunningUS.Sign(), page.MetersOmitted))
-		}
-		query.Cursor = page.Cursor
-	}
-	if slices.Sort(got); !slices.Equal(got, []string{" 20 0", "gateway 300 0", "sb0 4001 1", "sb1 <nil> 1"}) {
-		t.Errorf("the sandboxes are %q", got)
-	}
-	follower := testkit.Must(reader.OpenBiller(reader.BillerOptions{Addresses: []string{addr}, Adjustments: true}))
-	defer follower.Close()
-	var adjusted []string
-	for _, row := range testkit.Must(follower.BillsPage(testkit.Context(t), "", 0, 0)).Rows {
-		for _, a := range row.Adjustments {
-			adjusted = append(adjusted, fmt.Sprint(a.For, " ", a.Lines[0].Values))
-		}
-	}
-	if want := fmt.Sprint(began.Window(time.Second), " map[tokens:4000]"); len(adjusted) != 1 || adjusted[0] != want {
-		t.Errorf("the stream has the adjustments %q, want %q", adjusted, want)
-	}
-	tokensIn := func(flags ...string) string {
-		var out, notes strings.Builder
-		if cli.Main(t.Context(), append([]string{"bills", "--db", db, "--tenant", "acme", "--json", "--to", end.String()}, flags...), nil, &out, &notes) != 0 {
-			return notes.String()
-		}
-		return fmt.Sprint(strings.Count(out.String(), "\n"), regexp.MustCompile(`"tokens":\d+`).FindAllString(out.String(), -1))
-	}
-	for flags, want := range map[string]string{
-		"--sum":           `1 ["tokens":321]`,
-		"--sum --as-used": `1 ["tokens":4321]`,
-		"--explain --meters-from test=" + shop.store:               `5 ["tokens":20 "tokens":300 "tokens":4001]`,
-		"--explain --sandbox sb0 --meters-from test=" + shop.store: `2 ["tokens":4001]`,
-		"--explain --sandbox sb0":                                  `1 []`,
-		"--explain --meters-from west=" + shop.store:               "plimsoll: the range's meters must be read from cell test too, which was not given\n",
-	} {
-		if got := tokensIn(strings.Fields(flags)...); got != want {
-			t.Errorf("bills %s gives %s, want %s", flags, got, want)
-		}
-	}
-}
-
 func TestThePythonReaderGivesUsage(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		testkit.Lacks(t, "python3")
@@ -223,9 +144,7 @@ func TestThePythonReaderGivesUsage(t *testing.T) {
 import sys
 from plimsoll import Biller
 usage = Biller(sys.argv[2:]).usage("acme", start=sys.argv[1], by="window")
-print(usage["closed"]["values"], usage["closed"]["lines"][0]["values"], usage["windows"][0]["values"], usage["open"]["running_us"])
-day = Biller(sys.argv[2:]).usage("acme", start=sys.argv[1], by="day", tz="Asia/Tokyo", group_by=["region"])["days"][0]
-print(day["total"]["lines"][0]["values"], *(t["values"] for t in Biller(sys.argv[2:]).tenants_over(sys.argv[1], "values.tokens:1")))`
+print(usage["closed"]["values"], usage["closed"]["lines"][0]["values"], usage["windows"][0]["values"], usage["open"]["running_us"])`
 	shop := openTokenShop(t)
 	biller, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "bills.db"))
 	shop.sell()
@@ -234,7 +153,7 @@ print(day["total"]["lines"][0]["values"], *(t["values"] for t in Biller(sys.argv
 	python := exec.CommandContext(testkit.Context(t), "python3", "-B", "-c", program, longAgo, biller)
 	python.Dir = "../../../../clients/python"
 	out, err := python.CombinedOutput()
-	if want := fmt.Sprintf("%s %[1]s %[1]s 0\n%[1]s %[1]s\n", fmt.Sprintf("{'tokens': %v}", &shop.sold)); err != nil || string(out) != want {
+	if want := strings.Repeat(fmt.Sprintf("{'tokens': %v} ", &shop.sold), 3) + "0\n"; err != nil || string(out) != want {
 		t.Errorf("%v: got %s, want %s", err, out, want)
 	}
 }
