@@ -1,6 +1,6 @@
 # 1860: the biller against Flink
 
-**The question.** Does a biller written for this one job beat a general stream processor by enough to pay for itself? The goal is three times the events for each CPU-second. [The benchmark](../bench/README.md#the-biller-against-flink) has the method.
+**The question.** Does a biller written for this one job beat a general stream processor by enough to pay for itself? The goal is three times the events for each CPU-second. The benchmark has the method.
 
 ## The result
 
