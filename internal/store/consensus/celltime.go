@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
@@ -28,9 +29,9 @@ type clocks struct {
 	stored  datadir.Clock
 	storing bool
 
-	// Until a time is kept, walls has the last wall clock of each replica that has been heard, however long ago.
+	// Until a time is kept, last has the last reading of each replica that has been heard, however long ago.
 	// arrivedAt is when the last of them was first heard.
-	walls     map[uint64]clock.Offset
+	last      map[uint64]celltime.Reading
 	arrivedAt time.Duration
 	// wasDisputed says that clocksDisputed was true when an earlier process of this boot ended.
 	wasDisputed bool
@@ -58,10 +59,10 @@ func (c *Core) hearClocks(p *peer) {
 	}
 	c.clocks.heard[p.id] = heardClocks{r, p.at, p.Disputed}
 	if c.KeptTime() == nil {
-		if _, known := c.clocks.walls[p.id]; !known {
+		if _, known := c.clocks.last[p.id]; !known {
 			c.clocks.arrivedAt = p.at
 		}
-		c.clocks.walls[p.id] = r.Wall
+		c.clocks.last[p.id] = r
 	}
 	c.judgeClocks()
 }
@@ -104,14 +105,15 @@ func (c *Core) judgeClocks() {
 	c.clocks.keeper.Judge(others, replicas, c.now)
 }
 
-// clocksDisputed reports whether no time is kept, and some replica's wall clock differed from this one's when it was last heard.
+// clocksDisputed reports whether no time is kept, and some replica's wall clock or kept time differed from this one's clock when it was last heard.
 // That replica may be the only one that is right, so its silence ends nothing.
 func (c *Core) clocksDisputed() bool {
 	if c.KeptTime() != nil {
 		return false
 	}
-	for _, wall := range c.clocks.walls {
-		if !wall.Within(celltime.Tolerance, c.now.WallOffset()) {
+	differs := func(o clock.Offset) bool { return !o.Within(celltime.Tolerance, c.now.WallOffset()) }
+	for _, r := range c.clocks.last {
+		if differs(r.Wall) || r.Kept != nil && differs(r.Kept.Offset) {
 			return true
 		}
 	}
@@ -120,6 +122,9 @@ func (c *Core) clocksDisputed() bool {
 
 // mayForgoMissingClocks reports whether the replicas that are heard, none of which has kept a time, may stand for the whole cell.
 func (c *Core) mayForgoMissingClocks() bool {
+	if c.cellLevel() < cell.FourthLevel { // an earlier release does not say that it has heard a clock which differs
+		return false
+	}
 	heard := c.clocks.heard
 	if c.KeptTime() != nil || len(heard)+1 < leastClocks || c.now.Boot-c.clocks.arrivedAt < bootsWithin || c.clocksDisputed() {
 		return false
@@ -144,7 +149,7 @@ func (c *Core) mayForgoMissingClocks() bool {
 
 // loadClock goes on without a file that is damaged or missing, as after a reboot.
 func (c *Core) loadClock() error {
-	c.clocks.heard, c.clocks.walls = map[uint64]heardClocks{}, map[uint64]clock.Offset{}
+	c.clocks.heard, c.clocks.last = map[uint64]heardClocks{}, map[uint64]celltime.Reading{}
 	stored, err := c.dir.ReadClock()
 	switch {
 	case stored == nil:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -110,6 +111,50 @@ func TestBug3021NeitherTwoClocksNorAMinorityOfTheVotersStandForACell(t *testing.
 		c.runFor(2 * bootsWithin)
 		if kept := c.nodes[0].KeptTime(); kept != nil {
 			t.Errorf("%s have kept the time %+v", name, *kept)
+		}
+	}
+}
+
+// Four of five machines reboot, and every wall clock is then an hour ahead. The fifth has stayed up, and reaches only one of them.
+func TestBug5460ATimeThatOneReplicaHasKeptIsNotOutvoted(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.converge()
+	c.idle = true
+	witness, rebooted := c.nodes[4], c.nodes[:4]
+	if witness.KeptTime() == nil {
+		t.Fatal("the cell has kept no time")
+	}
+	witness.skew = time.Hour
+	for i, n := range rebooted {
+		n.reboot()
+		n.skew = time.Hour
+		c.cut[[2]*node{witness, n}], c.cut[[2]*node{n, witness}] = i > 0, i > 0
+		n.start()
+	}
+	c.runFor(2 * bootsWithin)
+	for _, n := range rebooted {
+		if kept := n.KeptTime(); kept != nil && kept.Offset.Within(celltime.Tolerance, n.clock().WallOffset()) {
+			t.Errorf("%s has taken the wrong time", n.addr)
+		}
+	}
+}
+
+// A replica of release 0.6 does not say that it has heard a clock which differs.
+func TestBug5460NoClockIsForgoneWhileAnEarlierReleaseMayRun(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.converge()
+	c.idle = true
+	for _, n := range c.nodes {
+		n.reboot()
+	}
+	for _, n := range c.nodes[:4] {
+		n.start()
+		n.state.Charter.FoundedAt = cell.ThirdLevel
+	}
+	c.runFor(2 * bootsWithin)
+	for _, n := range c.nodes[:4] {
+		if kept := n.KeptTime(); kept != nil {
+			t.Errorf("%s has kept the time %+v", n.addr, *kept)
 		}
 	}
 }

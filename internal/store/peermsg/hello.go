@@ -41,7 +41,7 @@ type Hello struct {
 	WriteTime time.Duration
 	Committed datadir.Position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 
-	Disputed    bool              `json:",omitempty"` // it keeps no time, and has heard a wall clock that differs from its own
+	Disputed    bool              `json:",omitempty"` // it keeps no time, and has heard a clock that differs from its own
 	Unconfirmed bool              `json:",omitempty"` // its life is a recovery that may yet be abandoned
 	Stands      bool              `json:",omitempty"` // its life is a confirmed recovery, and it has yielded to no other
 	Recoverable *datadir.Position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last

@@ -29,7 +29,7 @@ func (v *View) Troubles(doubtingCopy string, awaitsProof *ledger.Producer) (trou
 	case v.Clocks.Walls.Abs() > celltime.Tolerance:
 		add(cell.CauseCellClock, fmt.Sprintf("the replicas' wall clocks are %v from the time that their boot-time clocks have kept", v.Clocks.Walls.Round(time.Second)))
 	case v.Clocks.Unsettled():
-		add(cell.CauseCellClock, "the clocks disagree, or a replica has not been heard since the others booted; three or more that agree go on without it after 30 s")
+		add(cell.CauseCellClock, "the clocks disagree, or a replica has not been heard since the others booted; from level 4, three or more that agree go on without it after 30 s")
 	}
 	if doubtingCopy != "" && len(troubles) == 0 {
 		add(cell.CauseCellClock, fmt.Sprintf("a copy of the journal of %s does not know the time, and lands nothing", doubtingCopy))

@@ -40,7 +40,7 @@ var bugs = []bug{
 	{"parked: a message that needs a goroutine is dropped", "sys/link/parked.go", "|| !take(body) {", "|| !take(body) && false {"},
 
 	// A power cut that leaves a replica off.
-	{"blackout: a silent clock is forgotten", "store/consensus/celltime.go", "c.clocks.walls[p.id] = r.Wall", "c.clocks.walls[p.id] = c.now.WallOffset()"},
+	{"blackout: a silent clock is forgotten", "store/consensus/celltime.go", "c.clocks.last[p.id] = r", "c.clocks.last[p.id] = celltime.Reading{Wall: c.now.WallOffset()}"},
 	{"blackout: a restart forgets a dispute", "store/consensus/celltime.go", "return c.clocks.wasDisputed", "return false"},
 	{"blackout: a peer's dispute is ignored", "store/consensus/celltime.go", "h.disputed || ", ""},
 	{"blackout: no replica is waited for", "store/consensus/celltime.go", " || c.now.Boot-c.clocks.arrivedAt < bootsWithin", ""},
