@@ -12,6 +12,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [300](300-events-of-level-2.md): Usage, notes, sizes and dimensions in the block and the sums.
 - [305](305-levels.md): A cell's level lets two releases run side by side.
 - [1380](1380-one-release-runs-beside-this.md): Only the last release runs beside this one.
+- [2090](2090-the-features-that-were-taken-out.md): Which unreleased features were taken out of 0.7.0, and by which commits.
 - [340](340-a-manual-sorted-by-reader.md): Where each kind of fact goes in the manual.
 
 ## The journal and its disk
@@ -101,7 +102,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1301](1301-a-start-names-what-runs.md): A tracker has a name, and starts with the sandboxes that run.
 - [1310](1310-the-clients-list-is-a-round-of-yeses.md): The clients treat the start's list as a round of yeses.
 - [1500](1500-trackers-renew-in-sweeps.md): Trackers renew their sandboxes together, in sweeps.
-- [1840](1840-collectors.md): Collectors bill pods and cgroups with no daemon to write.
+- [1840](1840-collectors.md): Collectors bill pods and cgroups with no daemon to write. Taken out by 2090.
 
 ## Shipping and flow control
 
@@ -275,10 +276,10 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1400](1400-lanes-in-front-of-slices.md): Lanes fold plain renews in place, and a slice visits only the sandboxes with news.
 - [1420](1420-pages-go-beside-the-commits.md): The state and the transcript go beside the commits.
 - [1421](1421-bills-are-packed-pages.md): PostgreSQL's bills are packed pages, which the views read.
-- [1800](1800-summing-a-month.md): A month is summed by runs of sheets, from daily subtotals.
-- [1801](1801-meters-by-sandbox.md): A sandbox's meters are read from the cells.
-- [1802](1802-tenants-over-an-amount.md): Tenants over an amount are summed afresh.
-- [1803](1803-adjustments-in-the-stream.md): Rows list their adjustments only on request.
+- [1800](1800-summing-a-month.md): A month is summed by runs of sheets, from daily subtotals. Partly taken out by 2090.
+- [1801](1801-meters-by-sandbox.md): A sandbox's meters are read from the cells. Taken out by 2090.
+- [1802](1802-tenants-over-an-amount.md): Tenants over an amount are summed afresh. Taken out by 2090.
+- [1803](1803-adjustments-in-the-stream.md): Rows list their adjustments only on request. Taken out by 2090.
 - [1422](1422-a-successor-inherits-the-transcript.md): A successor inherits the leader's transcript.
 - [1740](1740-the-transcript-is-abridged.md): The transcript is abridged, and what a committed bill relies on.
 - [1741](1741-passing-pages-are-truncated.md): Passing pages are truncated, since deleting them cost more than writing them.
@@ -306,7 +307,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [652](652-a-silent-host.md): What a silent host leaves undecided.
 - [654](654-the-relay-test-on-starved-cores.md): The relay test on starved cores.
 - [655](655-leads-about-the-cell.md): Leads about the cell, the archive and access.
-- [1781](1781-rescuing-a-zone.md): Labels, and rescuing a zone.
+- [1781](1781-rescuing-a-zone.md): Labels, and rescuing a zone. Partly taken out by 2090.
 
 ## Performance
 
@@ -333,7 +334,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [670](670-what-the-fixes-of-0-5-cost.md): What the fixes of 0.5.0 cost.
 - [1381](1381-what-the-required-facts-cost.md): What ending the wrong bills cost.
 - [1560](1560-where-the-time-goes.md): Where the time of a close goes, at full size.
-- [1860](1860-the-biller-against-flink.md): The biller against Flink, on the same events.
+- [1860](1860-the-biller-against-flink.md): The biller against Flink, on the same events. Taken out by 2090.
 - [2000](2000-a-hundred-thousand-hosts.md): 100,000 hosts under one bill, and the other largest runs.
 - [2001](2001-the-goals-of-0.6.0.md): Each goal of 0.6.0 with its figure, and every open bug.
 
@@ -386,7 +387,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1370](1370-ci-in-lanes.md): CI runs its jobs side by side, in lanes.
 - [1382](1382-the-black-box-check-after-the-required-facts.md): What the black-box check showed of 0.6.0, and where it became weaker.
 - [1440](1440-closing-at-the-cutoff.md): The biller closes at the cutoff, and paces a returning backlog by what it bills.
-- [1820](1820-amendments.md): Voids and credits are amounts in one cell's ledger.
+- [1820](1820-amendments.md): Voids and credits are amounts in one cell's ledger. Taken out by 2090.
 - [1520](1520-the-black-box-check-on-too-few-cores.md): The black-box check gives no verdict on time limits when its proxy is short of a core.
 - [1885](1885-a-second-reading-of-numbered-blocks.md): No numbered event was misread on real processes, and what a blackout with wrong clocks now costs.
 - [1990](1990-the-figures-of-0.6.0.md): Every run of this release on one machine, beside 0.5.0.
