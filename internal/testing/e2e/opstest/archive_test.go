@@ -118,7 +118,8 @@ func (l *lab) saveNoise(j *host.Journal, n, labels int) int64 {
 func TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
-	l, to := startLab(t, labOptions{replicas: 1, name: "test"}), inBucket(server)
+	// The archive keeps its log from the start of the host's generation, which lasts a quarter of the store's --retain, or two minutes.
+	l, to := startLab(t, labOptions{replicas: 1, name: "test", storeFlags: []string{"--retain", "20s"}}), inBucket(server)
 	j := l.embed("h", 1)[0]
 	stop := l.chatter(j)
 	var saved int64
