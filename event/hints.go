@@ -34,6 +34,8 @@ type Hints struct {
 	WasInTime bool
 	// WithPrevious makes the event a duplicate if the event before it in the append is a duplicate. The event must have no id.
 	WithPrevious bool
+	// Early is for a heard note that a later note repeats. No amount rests on its time, so it is never marked Guessed.
+	Early bool
 	// MarksPrevious is for an event with no id that only carries the mark Guessed. It is saved only if the event before it has
 	// matched a former id whose Reading the journal no longer has. That event may then be another, equal meter.
 	MarksPrevious bool

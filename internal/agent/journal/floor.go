@@ -62,6 +62,14 @@ func (j *Journal) Advance(now clock.Now) {
 	j.floor = max(j.floor, min(j.target(now), j.mark.Ceiling))
 }
 
+// Floor is the earliest time at which a new event can land.
+func (j *Journal) Floor() event.Time { return j.floor }
+
+// FloorUptime is the floor as a reading of the boot-time clock. It is negative if the floor is from before the boot.
+func (j *Journal) FloorUptime(now clock.Now) time.Duration {
+	return now.Boot - j.Present(now).Sub(j.floor)
+}
+
 // Ceiling is at or above every bound that this journal has sent.
 func (j *Journal) Ceiling() event.Time { return max(j.mark.Ceiling, j.floor) }
 

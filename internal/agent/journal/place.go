@@ -35,7 +35,7 @@ func (j *Journal) needsMark(placed *event.Event, d *stamp.Dating, at *stamp.Read
 // markIfUnsure marks an event that is about to be saved. It returns the flag that the event's record needs if Read may have
 // to judge the event again.
 func (j *Journal) markIfUnsure(placed *event.Event, d *stamp.Dating, at *stamp.Reading) wal.Flags {
-	if !d.Bare && !d.Estimated {
+	if !d.Bare && !d.Estimated || placed.Note == event.Heard && placed.Hints != nil && placed.Hints.Early {
 		return 0
 	}
 	switch {

@@ -63,7 +63,9 @@ type Producer struct {
 	endTurn         context.CancelCauseFunc
 	betweenAttempts bool
 
-	lastBoot atomic.Value // an event.Boot, which is stored under mu
+	lastBoot    atomic.Value // an event.Boot, which is stored under mu
+	lastFloor   event.Time   // under mu
+	floorUptime atomic.Int64 // of lastFloor, and stored under mu
 	// lastGreeting is the last attempt whose hello was sent, or nil.
 	lastGreeting atomic.Pointer[shipper.Attempt]
 
@@ -185,7 +187,14 @@ func (p *Producer) finishLocked(f func()) {
 	if boot := p.journal.LastBoot(); boot != p.LastBoot() {
 		p.lastBoot.Store(boot)
 	}
+	if floor := p.journal.Floor(); floor != p.lastFloor {
+		p.lastFloor = floor
+		p.floorUptime.Store(int64(p.journal.FloorUptime(p.cfg.Clock.Now())))
+	}
 }
+
+// FloorUptime is the journal's method of that name. It waits for no lock.
+func (p *Producer) FloorUptime() time.Duration { return time.Duration(p.floorUptime.Load()) }
 
 // LastBoot names the stretch in which the journal last saw the host running. It waits for no lock, and is never
 // behind the boot of an event whose append has returned.

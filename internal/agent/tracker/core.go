@@ -57,6 +57,8 @@ type Config struct {
 	// LastBoot returns the boot of the journal's last look at the clocks, and must not wait. If it is nil, the Core
 	// learns only of the breaks at which it sees the wall clock jump.
 	LastBoot func() event.Boot
+	// FloorUptime returns the uptime that the journal's floor stands at, and must not wait. If it is nil, no heard note goes early.
+	FloorUptime func() time.Duration
 	// KeepInOrder is the journal's method of that name. It may be nil.
 	KeepInOrder func([]journal.Reading)
 }

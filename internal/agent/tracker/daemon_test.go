@@ -68,6 +68,7 @@ func (d *daemon) start() {
 	d.core = tracker.NewCore(tracker.Config{
 		Lease: d.lease, Paced: !d.pushes,
 		List:        d.list,
+		FloorUptime: func() time.Duration { return d.journal.FloorUptime(d.clocks()) },
 		BreaksSince: func(at tracker.Moment) int { return len(d.journal.BreaksSince(at.Time, at.Uptime, d.clocks())) },
 	}, tracker.Now{Moment: d.moment(), Steady: d.steady()})
 	d.began, d.started, d.nextReport, d.appends = d.now, false, 0, 0

@@ -85,7 +85,7 @@ func (c *Core) overruleNo(s *sandbox) {
 // assumeEnd says that a sandbox has ended by now. The daemon may yet give the true stop, with any time until now.
 // A doubt from before that stop would make all the time since the last renew free, unless that is within a lease.
 func (c *Core) assumeEnd(s *sandbox) {
-	c.lastAssumed = c.now.Moment
+	c.lastAssumed, c.hasAssumed = c.now.Moment, true
 	c.say(s, assumedReap, c.lastAssumed)
 }
 

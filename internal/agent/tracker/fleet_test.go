@@ -30,6 +30,8 @@ type fleet struct {
 	lastID  int
 	refusal error // the first by a journal or a start, of which a sound fleet has none
 
+	appendOf map[savePlace]int // the events of one append have one number
+
 	// What the seed allows. Disorder under a wrong clock cannot be undone, so a history never has both.
 	wrongClocks, disorder, images bool
 	sharedTimes                   bool          // meters come in groups of one time
@@ -55,7 +57,7 @@ func (f *fleet) tell(what ...any) {
 func (f *fleet) lifeOf(name tracker.Name) *life { return f.lives[name.Sandbox[0]-'a'] }
 
 func newFleet(seed uint64, planted bug) *fleet {
-	f := &fleet{random: rand.New(rand.NewPCG(seed, 1)), now: billingtest.Start.Add(time.Second), bug: planted}
+	f := &fleet{random: rand.New(rand.NewPCG(seed, 1)), now: billingtest.Start.Add(time.Second), bug: planted, appendOf: map[savePlace]int{}}
 	f.wrongClocks, f.images = f.one(3), f.one(3)
 	f.sharedTimes = seed >= firstSharedTimesSeed
 	f.lateness = pick(f, 2, 5, 20)

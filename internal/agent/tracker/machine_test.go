@@ -135,6 +135,7 @@ func (m *machine) save(events []event.Event) ([]journal.Saved, error) {
 		return nil, err
 	}
 	m.journal.Flush()
+	m.noteAppend(results)
 	for i, result := range results {
 		result.Duplicate = result.Duplicate && !m.bug.hidesDuplicates
 		saved[places[i]] = result
@@ -143,6 +144,29 @@ func (m *machine) save(events []event.Event) ([]journal.Saved, error) {
 		return nil, errJournalFails
 	}
 	return saved, nil
+}
+
+// savePlace is where an event lands.
+type savePlace struct {
+	event.Producer
+	seq event.Seq
+}
+
+// noteAppend gives the new events of one append a number in common.
+func (m *machine) noteAppend(results []journal.Saved) {
+	by, number := event.Producer{Host: m.name, Epoch: 1}, len(m.appendOf)+1
+	if m.original != nil {
+		by.Epoch = 2
+	}
+	for _, result := range results {
+		if !result.Duplicate {
+			m.appendOf[savePlace{by, result.Seq}] = number
+		}
+	}
+}
+
+func (f *fleet) savedTogether(by event.Producer, a, b event.Seq) bool {
+	return f.appendOf[savePlace{by, a}] == f.appendOf[savePlace{by, b}]
 }
 
 // landed returns what the host's journals land. An image lands under a new epoch, without the events that its original had.

@@ -12,6 +12,9 @@ import (
 // MaxBatch is the most changes, or the most renews and notes, in one append.
 const MaxBatch = 1000
 
+// maxBatchEvents ends an append whose changes or notes bring many early notes with them.
+const maxBatchEvents = 5 * MaxBatch
+
 // appendMargin is how long an append may take to reach the journal, for a renew that is dated at its horizon.
 const appendMargin = 3 * time.Second
 
@@ -153,6 +156,9 @@ func (c *Core) isFree(s *statement) bool {
 func (c *Core) changeBatch() *Batch {
 	b := &Batch{}
 	for _, p := range c.pending.items[:min(c.pending.len(), c.batchLimit)] {
+		if len(b.Events) >= maxBatchEvents {
+			break
+		}
 		if p.followsEqual {
 			if len(b.changes) > 0 {
 				break
@@ -161,7 +167,8 @@ func (c *Core) changeBatch() *Batch {
 		}
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
-		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
+		heard := p.late && p.sandbox != nil && c.mayHear(p.sandbox, tagOf(p.id))
+		out := outgoing{Pending: p, index: len(b.Events), withHeard: heard && !apart}
 		out.withDoubt = p.replacesRun && c.canDate(p)
 		b.changes, b.Events = append(b.changes, out), append(b.Events, c.eventOf(p))
 		if p.hasReading {
@@ -169,6 +176,9 @@ func (c *Core) changeBatch() *Batch {
 		}
 		if out.withDoubt { // a crash must not part a take from its doubt
 			b.Events = append(b.Events, c.doubtEvent(p))
+		}
+		if heard {
+			b.Events = c.appendEarlyHeard(b.Events, p.sandbox, tagOf(p.id), p.uptime, true)
 		}
 		if out.withHeard {
 			b.Events = append(b.Events, c.heardEvent(p))
@@ -217,13 +227,17 @@ func (c *Core) statementBatch(from *queue[*statement]) *Batch {
 	head := from.items[:min(from.len(), c.batchLimit)]
 	b.Events = make([]event.Event, 0, len(head))
 	for _, s := range head {
-		if !c.isFree(s) {
+		if !c.isFree(s) || len(b.Events) >= maxBatchEvents {
 			break
 		}
 		b.count++
-		if s.sending = true; !s.dropped && !c.isOverruled(s) {
-			b.Events = append(b.Events, c.statementEvent(s))
+		if s.sending = true; s.dropped || c.isOverruled(s) {
+			continue
 		}
+		if s.kind == heardNote {
+			b.Events = c.appendEarlyHeard(b.Events, s.sandbox, s.tag, event.Uptime{}, false)
+		}
+		b.Events = append(b.Events, c.statementEvent(s))
 	}
 	return b
 }

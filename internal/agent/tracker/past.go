@@ -27,6 +27,9 @@ type past struct {
 	ties         map[tie]Step // the changes of the history that may repeat one which was undone; see ties.go
 	flaw         *Pending     // the first change of the history that was refused, for any reason but its age
 	lastAssumed  Moment       // of the last call of assumeEnd, or else the tracker's beginning
+	hasAssumed   bool         // there has been such a call
+	// shortestLease is the least of this tracker's lease and those of the listed sandboxes.
+	shortestLease time.Duration
 	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
 	// the last known change of each sandbox, by the hash of the name, unless this tracker saved that change.
 	lastSaves map[uint64]savePlace
@@ -54,7 +57,7 @@ func newListing(s *journal.Sandbox) *listing {
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
-	c.breaksBefore = map[tag]int32{}
+	c.breaksBefore, c.shortestLease = map[tag]int32{}, c.cfg.Lease
 	c.booted, c.lastAssumed = list.Up, c.began.Moment
 	c.early, c.ties = earlyAnswers{}, map[tie]Step{}
 	c.strays = map[Name][]*Pending{}
@@ -71,7 +74,10 @@ func (c *Core) readList(list journal.Running) {
 		if i := len(list.Breaks) - 1 - s.Breaks; i >= 0 && list.Breaks[i].Down.Sub(s.Time).Abs() <= time.Millisecond {
 			s.Breaks++
 		}
-		c.listed[s.Name] = newListing(&s)
+		l := newListing(&s)
+		if c.listed[s.Name] = l; s.Tracked {
+			c.shortestLease = min(c.shortestLease, max(l.lease, MinLease))
+		}
 	}
 }
 

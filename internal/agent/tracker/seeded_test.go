@@ -177,6 +177,60 @@ func (f *fleet) checkListed(l *life, db *memdb.DB, spans []naive.Span) error {
 	return nil
 }
 
+// checkSplits wants no window to list time for want of the heard notes that were saved with a change which that window has.
+func (f *fleet) checkSplits(l *life, events []naive.Event, window time.Duration) error {
+	if f.wrongClocks || f.images { // the tracker may not know when the events are that a note overrules
+		return nil
+	}
+	ends := map[event.Time]bool{}
+	notes := map[int]event.Time{} // by index: when the change landed that such a note was saved with
+	for i, note := range events {
+		for _, change := range events {
+			own := note.Note == event.Heard && change.Type != event.Note && change.Change == note.Change && change.Producer == note.Producer
+			if own && f.savedTogether(note.Producer, change.Seq, note.Seq) {
+				notes[i] = change.Time
+				for end := change.Time.Window(window).Add(window); end <= note.Time; end = end.Add(window) {
+					ends[end] = true
+				}
+			}
+		}
+	}
+	for end := range ends {
+		var landed, withNotes []naive.Event
+		for i, e := range events {
+			if e.Time < end {
+				landed = append(landed, e)
+			}
+			if at, found := notes[i]; e.Time < end || found && at < end {
+				withNotes = append(withNotes, e)
+			}
+		}
+		wanted := naive.Rules(withNotes).Undated
+		for _, u := range naive.Rules(landed).Undated {
+			if u.Due < end && overtookStop(landed, u.From) && !slices.ContainsFunc(wanted, func(w naive.Undated) bool { return w.From < u.To && u.From < w.To }) {
+				return fmt.Errorf("%s is listed from %v to %v only because a window ends at %v", l.Sandbox, f.since(u.From), f.since(u.To), f.since(end))
+			}
+		}
+	}
+	return nil
+}
+
+// overtookStop is false if the renew of some time was saved after the stop that it follows, and so did not overtake that stop.
+func overtookStop(events []naive.Event, at event.Time) bool {
+	for _, renew := range events {
+		var stop *naive.Event
+		for i, e := range events {
+			if e.Producer == renew.Producer && e.Type.IsStop() && e.Change != "" && e.Place() <= at && (stop == nil || e.Place() >= stop.Place()) {
+				stop = &events[i]
+			}
+		}
+		if renew.Type == event.Renew && renew.Place() == at && stop != nil && stop.Seq < renew.Seq {
+			return false
+		}
+	}
+	return true
+}
+
 // try generates a history and bills it. The rules must give what ran at every instant, and the real biller must give the same in every window.
 func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments int, err error) {
 	f := newFleet(seed, planted)
@@ -195,7 +249,7 @@ func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments 
 		for _, u := range verdict.Undated {
 			listed = append(listed, u.Span)
 		}
-		if err := errors.Join(f.judge(l, verdict, listed, counts), f.checkBills(l, db, h.Window, verdict.Covers), f.checkListed(l, db, listed)); err != nil {
+		if err := errors.Join(f.judge(l, verdict, listed, counts), f.checkBills(l, db, h.Window, verdict.Covers), f.checkListed(l, db, listed), f.checkSplits(l, events, h.Window)); err != nil {
 			return 0, fmt.Errorf("%w\n%s%s", err, strings.Join(f.story, ""), f.describe(events))
 		}
 	}

@@ -29,6 +29,9 @@ type (
 	bootWatcher interface {
 		LastBoot() event.Boot
 	}
+	floorWatcher interface {
+		FloorUptime() time.Duration
+	}
 	orderKeeper interface {
 		KeepInOrder(readings []journal.Reading)
 	}
@@ -43,6 +46,9 @@ func (cfg Config) Connect(r Recorder) Config {
 	}
 	if watcher, can := methodsOf[bootWatcher](r, source); can {
 		cfg.LastBoot = watcher.LastBoot
+	}
+	if watcher, can := methodsOf[floorWatcher](r, source); can {
+		cfg.FloorUptime = watcher.FloorUptime
 	}
 	if keeper, can := methodsOf[orderKeeper](r, source); can {
 		cfg.KeepInOrder = keeper.KeepInOrder
