@@ -42,12 +42,14 @@ func (t *leaderTerm) doubtFor(s *Session, now clock.Now) clock.Doubt {
 // clockBehind is how far the host's clock may be behind the cell's, which keeps its bounds back. A report that was slow to
 // arrive makes the clock seem further behind than it is, so the answer is at most the skew that the host tolerates.
 func (s *Session) clockBehind(cellClock event.Time, now clock.Now) time.Duration {
-	tolerated := draft.LeadOf(s.applied) / 2
 	if !s.clock.shown {
-		return tolerated
+		return s.maxSkew()
 	}
-	return min(max(cellClock.Sub(s.clock.offset.At(now.Boot)), 0), tolerated)
+	return min(max(cellClock.Sub(s.clock.offset.At(now.Boot)), 0), s.maxSkew())
 }
+
+// maxSkew is the skew that the host tolerates.
+func (s *Session) maxSkew() time.Duration { return draft.LeadOf(s.applied) / 2 }
 
 // allHeardAt is the time since which every host in the minimum has reported, for any of its epochs.
 func (t *leaderTerm) allHeardAt() time.Duration {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -126,6 +127,10 @@ func (c *Core) countStragglers(lateBefore event.Time) (n int) {
 	return n
 }
 
+// steadyCauses can keep a bound behind for good, in a host that has landed all its events. Its bound would never reach a cutoff
+// that went on without it, so such a host has caught up once it has no backlog.
+var steadyCauses = []cell.Cause{cell.CauseHold, cell.CauseHostClock, cell.CauseStoreBusy, cell.CauseStoreSlow}
+
 // lapseOf judges a producer of the head ledger whose bound is at least passAfter behind the clock.
 func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 	t := c.term
@@ -144,7 +149,7 @@ func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 		return away
 	case h.Cause == cell.CauseStoreFull: // even if it has been passed, or the bills would go on with no host
 		return awaited
-	case t.head.Passes(p):
+	case t.head.Passes(p) && (s.account.HasBacklog() || !slices.Contains(steadyCauses, h.Cause)):
 		return away
 	case t.drops.watch.Excused(now.Boot):
 		return awaited

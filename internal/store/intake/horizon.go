@@ -26,13 +26,18 @@ const passedBytesPerSecond = 1 << 20
 // pastHorizon reports whether a time is too far ahead of the watermark. Retain is never too far,
 // since the store is sized for that much traffic.
 func (c *Core) pastHorizon(at event.Time) bool {
+	return c.outgrowsRoom(at, at.Sub(c.billedAhead()) <= max(c.cfg.Retain, c.id.Window))
+}
+
+// outgrowsRoom is pastHorizon, given whether only the hosts that the bills go on without are to be allowed for.
+func (c *Core) outgrowsRoom(at event.Time, onlyPassed bool) bool {
 	t := c.term
 	ahead := at.Sub(t.head.Watermark())
 	if ahead <= c.cfg.Retain {
 		return false
 	}
 	perSecond := mostBytesPerSecond
-	if t.passed > 0 && at.Sub(c.billedAhead()) <= max(c.cfg.Retain, c.id.Window) {
+	if t.passed > 0 && onlyPassed {
 		perSecond = t.passed * passedBytesPerSecond
 	}
 	return ahead.Seconds()*float64(perSecond) > float64(t.free-t.reserve)
@@ -56,18 +61,20 @@ func (c *Core) reachesPastHorizon(b *checked.Batch) bool {
 	return len(b.Windows) > 0 && c.pastHorizon(b.Windows[len(b.Windows)-1].Start)
 }
 
-// tooFarAhead reports whether the next batch of s waits for the watermark. Nothing waits that the
-// watermark may be waiting for in turn.
+// tooFarAhead reports whether the next batch of s waits for the watermark. Nothing waits that the watermark may be waiting
+// for in turn. What the cutoff may be waiting for waits only if it would leave the passed hosts no room.
 func (c *Core) tooFarAhead(s *Session) bool {
-	switch {
-	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]) || c.mayPrecedeHolder(s) && !c.wouldOverfill(s):
+	if len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]) || c.mayPrecedeHolder(s) && !c.wouldOverfill(s) {
 		return false
-	case c.holdsWindow(s.head.Bound):
-		awaited := slices.ContainsFunc(s.queue, func(b *checked.Batch) bool { return c.holdsWindow(b.Earliest) })
-		stuck := s.presence.holdUp.spentBy == s.head.Runs.Tip() && c.holdsWindow(s.impliedBound())
-		return !awaited && !stuck
 	}
-	return true
+	start, awaited := c.awaitedIn(s)
+	if !awaited {
+		return true
+	}
+	end, windows := start.Add(c.id.Window), s.queue[0].Windows
+	hasEvent := slices.ContainsFunc(s.queue, func(b *checked.Batch) bool { return b.Earliest < end })
+	stuck := s.presence.holdUp.spentBy == s.head.Runs.Tip() && s.impliedBound() < end
+	return !hasEvent && !stuck || !c.holdsWindow(s.head.Bound) && c.outgrowsRoom(windows[len(windows)-1].Start, true)
 }
 
 // mayPrecedeHolder reports whether the watermark may wait for the events of s, whatever its bound. An operator or the rescuer may
@@ -87,7 +94,7 @@ func (c *Core) wouldOverfill(s *Session) bool {
 // boundPatience is more than a host that has just returned takes to raise its bound.
 const boundPatience = 5 * time.Second
 
-// holdUp is the wait of a producer that holds the oldest window, and has queued only later events.
+// holdUp is the wait of a producer that holds up a close, and has queued only later events.
 // Its bound usually follows them. If none does, an early event may be waiting for their credit.
 // A run waits only once in a backlog.
 type holdUp struct {
@@ -99,10 +106,11 @@ func (c *Core) watchHoldUp(s *Session, now clock.Now) {
 	if s.head == nil || s.presence == nil {
 		return
 	}
+	_, awaited := c.awaitedIn(s)
 	switch h := &s.presence.holdUp; {
-	case !c.holdsWindow(s.head.Bound) && s.account.HasBacklog():
+	case !awaited && s.account.HasBacklog():
 		h.since = 0
-	case !c.holdsWindow(s.head.Bound):
+	case !awaited, !c.holdsWindow(s.head.Bound) && len(s.queue) == 0 && !s.account.HasBacklog(): // any healthy host may hold the cutoff
 		*h = holdUp{}
 	case h.since != 0:
 		if now.Boot-h.since > boundPatience {

@@ -83,14 +83,29 @@ func (c *Core) holdsWindow(bound event.Time) bool {
 	return bound.Window(c.id.Window) <= c.term.head.Watermark()
 }
 
-// liftBound puts the bound that a held-back queue implies in front of it, if that lets the oldest
-// window seal. The bound could otherwise wait behind events that need the room it would free.
+// awaitedIn returns the start of the window whose close waits for s, if one does. That is the oldest unsealed window,
+// or else the next that a biller will close at the cutoff, while the store has room.
+func (c *Core) awaitedIn(s *Session) (start event.Time, awaited bool) {
+	head := c.term.head
+	if c.holdsWindow(s.head.Bound) {
+		return head.Watermark().Window(c.id.Window), true
+	}
+	start = s.head.Bound.Window(c.id.Window)
+	return start, start <= head.Cutoff() && !head.Passes(s.head) && c.term.room == ample && head.BilledAtCutoff()
+}
+
+// liftBound puts the bound that a held-back queue implies in front of it, if that lets a window
+// close. The bound could otherwise wait behind events that wait for that close.
 func (c *Core) liftBound(s *Session) {
-	if len(s.queue) == 0 || c.mayLand(s) || !c.holdsWindow(s.head.Bound) || !s.owns() {
+	if len(s.queue) == 0 || c.mayLand(s) || !s.owns() {
+		return
+	}
+	start, awaited := c.awaitedIn(s)
+	if !awaited {
 		return
 	}
 	bound := s.impliedBound()
-	if first := s.queue[0]; !c.holdsWindow(bound) {
+	if first := s.queue[0]; bound.Window(c.id.Window) > start {
 		b := &checked.Batch{Earliest: event.MaxTime, Batch: &wire.Batch{FirstSeq: first.FirstSeq, SumBefore: first.SumBefore, Sum: first.SumBefore, Bound: int64(bound)}}
 		s.queue = slices.Insert(s.queue, 0, b)
 		s.queuedBytes, c.term.queuedBytes = s.queuedBytes+b.Size(), c.term.queuedBytes+b.Size()

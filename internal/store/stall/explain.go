@@ -41,6 +41,8 @@ func (v *View) Explain(p *ledger.Producer) cell.Holder {
 		h.Since = event.Unset
 	case h.Cause == cell.CauseNotArriving:
 		h.Since = p.Bound
+	case h.Cause == cell.CauseHostClock && c.Trouble != wire.Trouble_TROUBLE_CLOCK:
+		h.Detail = "its bounds trail the time by a few seconds, as when its clock is slow by less than --max-skew"
 	}
 	return h
 }
@@ -48,7 +50,7 @@ func (v *View) Explain(p *ledger.Producer) cell.Holder {
 // causeOf returns what holds back a connected producer, or the empty cause if nothing does.
 func (v *View) causeOf(c Connection) cell.Cause {
 	reported, stuck := troubles[c.Trouble], v.stuck(c)
-	late := stuck || v.trails(c)
+	late := stuck || v.trails(c, c.ClockBehind)
 	slowStore := v.Uncommitted > slowCommit || (late || c.Backlog) && v.LastCommit > slowCommit/2
 	switch {
 	case reported.stops:
@@ -75,6 +77,8 @@ func (v *View) causeOf(c Connection) cell.Cause {
 		return cell.CauseAwaitsRetries
 	case stuck:
 		return cell.CauseNotArriving
+	case late && !v.trails(c, c.MaxSkew): // its reports are prompt, and give the time that it keeps. Its bounds go by its wall clock.
+		return cell.CauseHostClock
 	case late:
 		return cell.CauseSlowLink
 	case v.Ahead() > aheadAfter:
@@ -93,10 +97,10 @@ func (v *View) stuck(c Connection) bool {
 	return old && (c.RisenAt == 0 || v.Now.Boot-c.RisenAt > patience)
 }
 
-// trails reports whether a producer's landed bound is far behind its host's own clock. An overloaded cell's bounds keep
+// trails reports whether a producer's landed bound is far behind a clock that is so slow. An overloaded cell's bounds keep
 // rising, but more slowly than the time.
-func (v *View) trails(c Connection) bool {
-	return v.CellClock.Sub(c.Applied.Bound) > stuckAfter+max(c.Excused, v.Rest)+c.Grace+c.ClockBehind
+func (v *View) trails(c Connection, slowBy time.Duration) bool {
+	return v.CellClock.Sub(c.Applied.Bound) > stuckAfter+max(c.Excused, v.Rest)+c.Grace+slowBy
 }
 
 // keptWaiting reports whether p is its host's latest epoch, and the host waits for its welcome because commits are slow.

@@ -88,6 +88,8 @@ type Connection struct {
 	SlowLink bool
 	// ClockBehind is how far the host's clock is behind the cell clock, or zero.
 	ClockBehind time.Duration
+	// MaxSkew is how far the host lets its wall clock be wrong. ClockBehind is no more.
+	MaxSkew time.Duration
 	// Grace is how far the host keeps its bound behind its clock on purpose.
 	Grace time.Duration
 	// Excused is the longest rest that the host has been allowed since it was last heard.
