@@ -47,7 +47,9 @@ def issue_all(binary: str, tls: str, cells: list[list[str]], hosts: list[str], r
             issue("replica", f"replica-{cell}-{i}", "--addr=" + addr.split(":")[0], *[f"--cell=cell-{cell}"] * (not released))
     for host in hosts:
         issue("host", host)
-    for reader in "watcher", "laggard", "biller-b", "biller-c", "archive":
+    for reader in "watcher", "laggard", "archive":
         issue("reader", reader)
-    issue("reader", "biller-a", "--addr=127.0.0.1")
+    for biller in "biller-b", "biller-c":
+        issue("biller", biller)
+    issue("biller", "biller-a", "--addr=127.0.0.1")
     issue("operator", "ops")

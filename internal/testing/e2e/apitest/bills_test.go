@@ -168,7 +168,7 @@ func TestOnlyReadersAndOperatorsGetTheBills(t *testing.T) {
 	}
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--tls-dir", filepath.Join(dir, "replica"))
 	run(t, "cell", "init", "--store", "test="+store, "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
-	for _, billersRole := range []string{"reader", "operator"} {
+	for _, billersRole := range []string{"biller", "operator"} {
 		own := filepath.Join(dir, "biller-"+billersRole)
 		run(t, "certs", "issue", billersRole, "billing-"+billersRole, "--ca-dir", dir, "--out", own, "--addr", "127.0.0.1")
 		addr, stop := startBiller(t, store, own+".db", "--tls-dir", own, "--second-db")

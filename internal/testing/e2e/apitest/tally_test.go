@@ -26,7 +26,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 	defer cancel()
 	dir := t.TempDir()
 	run(t, "certs", "ca", "--ca-dir", dir)
-	for role, name := range map[string]string{"replica": "127.0.0.1", "host": "h1", "reader": "billing", "operator": "ops"} {
+	for role, name := range map[string]string{"replica": "127.0.0.1", "host": "h1", "biller": "billing", "operator": "ops"} {
 		issue(t, dir, role, name)
 	}
 	store, db := testkit.FreeAddr("127.0.0.1"), filepath.Join(dir, "bills.db")
@@ -36,7 +36,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 	client, err := reader.Open(reader.Options{Replicas: []string{store}, TLSDir: filepath.Join(dir, "operator")})
 	testkit.Check(t, err)
 	defer client.Close()
-	tally := []string{"tally", "--store", "test=" + store, "--db", db, "--tls-dir", filepath.Join(dir, "reader")}
+	tally := []string{"tally", "--store", "test=" + store, "--db", db, "--tls-dir", filepath.Join(dir, "biller")}
 	stop := background(t, tally...)
 	var first cell.Cursor
 	testkit.Eventually(t, "the biller to register", func() bool {

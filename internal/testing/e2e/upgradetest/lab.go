@@ -142,5 +142,5 @@ func (l *Lab) StartHost(binary, name string, flags ...string) *Host {
 
 // StartBiller starts `tally` on a SQLite file, with a reader's certificate for a name.
 func (l *Lab) StartBiller(binary, name, db string, flags ...string) *Service {
-	return l.Start(binary, l.As("reader", name, append([]string{"tally", "--db", l.Path(db)}, flags...)...)...)
+	return l.Start(binary, l.As("biller", name, append([]string{"tally", "--db", l.Path(db)}, flags...)...)...)
 }

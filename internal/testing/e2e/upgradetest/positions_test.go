@@ -37,7 +37,7 @@ func TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate(t *testi
 
 	testkit.Check(t, os.WriteFile(l.Path("copy.db"), testkit.Must(os.ReadFile(l.Path("first.db"))), 0o600))
 	others := []*Service{l.StartBiller(r.New, "billing", "copy.db"), l.StartBiller(r.New, "billing", "second.db", "--second-db")}
-	l.Start(r.New, l.As("reader", "billing", "archive", "--to", "file://"+l.Path("archive"))...)
+	l.Start(r.New, l.As("biller", "billing", "archive", "--to", "file://"+l.Path("archive"))...)
 	for _, other := range others {
 		l.awaitClose(other)
 	}

@@ -235,7 +235,7 @@ func (a *actor) replica(ctx context.Context) error {
 }
 
 func (a *actor) biller(ctx context.Context) error {
-	_, options, err := a.network(link.Reader, a.Process, a.Life == 0, a.Workload.Impairs(workload.Biller))
+	_, options, err := a.network(link.Biller, a.Process, a.Life == 0, a.Workload.Impairs(workload.Biller))
 	if err != nil {
 		return err
 	}
