@@ -28,8 +28,6 @@ type Database struct {
 	// HeardAt is when it last told the cell, which sets that. Running says that this was in the last 10 s.
 	HeardAt event.Time `json:"heard_at,omitzero"`
 	Running bool       `json:"running,omitzero"`
-	// Certified says that it has spoken with a biller's certificate. The cell sets that too.
-	Certified bool `json:"certified,omitzero"`
 }
 
 // CloseAtChange says how a database closes the windows that start at From or later.
@@ -70,11 +68,6 @@ type Testimony struct {
 	Published     event.Time    `json:"published,omitzero"`
 	BilledThrough event.Time    `json:"billed_through,omitzero"`
 	BilledDigest  *event.Digest `json:"billed_digest,omitzero"`
-}
-
-// Guarded reports whether the cell has heard from a biller's certificate, and so believes no mere reader.
-func (t *Testimony) Guarded() bool {
-	return slices.ContainsFunc(t.Databases, func(d Database) bool { return d.Certified })
 }
 
 // Merged returns what the cell keeps for a database that has just told it said.

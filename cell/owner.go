@@ -1,6 +1,9 @@
 package cell
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 // A registered position belongs to one owner, such as a database or an archive. Owners that share a certificate,
 // and so a reader's name, each get a position. The first has the plain name, and the others are listed as NAME~OWNER.
@@ -16,3 +19,8 @@ func SplitOwner(owned string) (name, owner string) {
 	name, owner, _ = strings.Cut(owned, ownerMark)
 	return name, owner
 }
+
+var databaseOwner = regexp.MustCompile(`^db-[0-9a-f]{8}($|\.)`)
+
+// IsDatabaseOwner reports whether an owner has the form that billers use. Only a biller or an operator may register such a position.
+func IsDatabaseOwner(owner string) bool { return databaseOwner.MatchString(owner) }

@@ -189,7 +189,7 @@ func (cmd *tallyCmd) checkConfig() error {
 	if err := cmd.allow(cmd.addrs()...); err != nil {
 		return err
 	}
-	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Biller, link.Reader, link.Operator}}); err != nil {
+	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Biller, link.Operator}}); err != nil {
 		return err
 	}
 	return cmd.checkStart()

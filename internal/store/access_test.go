@@ -21,7 +21,7 @@ import (
 func TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts(t *testing.T) {
 	c := newCell(t, 1, store.Config{})
 	ctx, as := testkit.Context(c), map[string]*reader.Client{}
-	for name, role := range map[string]link.Role{"billing": link.Reader, "exporter": link.Reader, "archiver": link.Reader, "ops": link.Operator} {
+	for name, role := range map[string]link.Role{"billing": link.Biller, "exporter": link.Biller, "archiver": link.Biller, "ops": link.Operator} {
 		as[name] = testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: c.tlsDir(role, name)}))
 		defer as[name].Close()
 	}
@@ -52,69 +52,73 @@ func TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts(t *testing.T) {
 	c.check(as["billing"].MarkDropped(ctx, "billing"))
 }
 
-func TestBug3322OnlyItsBillerSpeaksForADatabase(t *testing.T) {
+// Bug 5051 is the same, in a cell that has yet to hear its biller.
+func TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase(t *testing.T) {
 	c := newCell(t, 3, store.Config{})
-	for _, step := range []struct {
-		why       string
-		role      link.Role
-		owner, id string
-		refused   bool
-	}{
-		{"a biller of 0.5.0", link.Reader, "db-1", "a", false},
-		{"the same after a restore", link.Reader, "db-1.2", "a", false},
-		{"a second database's", link.Reader, "db-2", "b", false},
-		{"the first once it is renewed", link.Biller, "db-1.2", "a", false},
-		{"a dashboard", link.Reader, "db-1.2", "a", true},
-		{"a dashboard, under another id", link.Reader, "db-1.2", "b", true},
-		{"a dashboard, as an earlier owner", link.Reader, "db-1", "a", true},
-		{"a dashboard, as a new database", link.Reader, "db-3", "c", true},
-		{"the second database's, which is not yet renewed", link.Reader, "db-2", "b", false},
-		{"an operator", link.Operator, "db-1.2", "a", false},
-		{"a dashboard after the operator", link.Reader, "db-1.2", "a", true},
-	} {
-		network := c.net(step.role, "billing")
+	operator := c.net(link.Operator, "ops")
+	for _, role := range []link.Role{link.Reader, link.Biller, link.Reader, link.Operator, link.Reader} {
+		network, refused := c.net(role, "billing"), role == link.Reader
 		for _, addr := range c.addrs { // two of which pass the request on
-			call := func(d *cell.Database) (before cell.Testimony, err error) {
+			call := func(as *link.Net, d *cell.Database) (before cell.Testimony, err error) {
 				testkit.Eventually(t, "a leader", func() bool {
-					err = network.Call(t.Context(), addr, http.MethodPost, "/v1/databases", cell.WitnessRequest{Database: d}, &before)
+					err = as.Call(t.Context(), addr, http.MethodPost, "/v1/databases", cell.WitnessRequest{Database: d}, &before)
 					return err == nil || cell.CodeOf(err) == cell.Forbidden
 				})
 				return before, err
 			}
-			said := cell.Database{Owner: step.owner, ID: step.id, ClosedThrough: 1, Certified: true}
-			if step.refused {
+			said := cell.Database{Owner: "db-0123abcd", ID: "a", ClosedThrough: 1}
+			if refused {
 				said.ClosedThrough = 2
 			}
-			if _, err := call(&said); (err != nil) != step.refused {
-				t.Fatalf("%s gets %v", step.why, err)
+			if _, err := call(network, &said); (err != nil) != refused {
+				t.Fatalf("a %s gets %v", role, err)
 			}
-			kept := testkit.Must(call(nil)).Databases
+			kept := testkit.Must(call(operator, nil)).Databases
 			if slices.ContainsFunc(kept, func(d cell.Database) bool { return d.ClosedThrough != 1 }) {
-				t.Fatalf("after %s, the cell has %+v", step.why, kept)
+				t.Fatalf("after a %s, the cell has %+v", role, kept)
 			}
 		}
 	}
 }
 
-func TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused(t *testing.T) {
+func TestBug5052AReaderNeitherDropsACellNorTouchesADatabasesPosition(t *testing.T) {
 	c := newCell(t, 1, store.Config{})
-	leaderDir := c.tlsDir(link.Reader, "billing")
-	tell := func(dir string) func() error {
-		biller := testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: dir}))
-		t.Cleanup(func() { biller.Close() })
-		return func() error {
-			_, err := biller.Witness(testkit.Context(c), cell.WitnessRequest{Database: &cell.Database{Owner: "db-1", ID: "a"}})
-			return err
+	ctx, position := testkit.Context(c), cell.OwnedName("billing", "db-0123abcd")
+	open := func(role link.Role) *reader.Client {
+		client := testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: c.tlsDir(role, "billing")}))
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+	namesake, biller := open(link.Reader), open(link.Biller)
+	refused := func(what string, err error) {
+		t.Helper()
+		if cell.CodeOf(err) != cell.Forbidden {
+			t.Errorf("a reader that %s gets %v", what, err)
 		}
 	}
-	leader, standby := tell(leaderDir), tell(c.tlsDir(link.Biller, "billing"))
-	c.check(leader())
-	c.check(standby())
-	if err := leader(); cell.CodeOf(err) != cell.Forbidden {
+	c.check(c.host("h", "").Retire(ctx))
+	refused("registers as a database", namesake.RegisterClosed(ctx, position, cell.Cursor{}, 1))
+	c.check(biller.RegisterClosed(ctx, position, cell.Cursor{}, 1))
+	refused("drops the cell", namesake.MarkDropped(ctx, "billing"))
+	refused("moves the position", namesake.RegisterClosed(ctx, position, c.watermark().Cursor, 2))
+	refused("removes the position", namesake.Unregister(ctx, position))
+	c.check(biller.MarkDropped(ctx, "billing"))
+}
+
+func TestBug3760ARunningBillerUsesItsNewRoleOnceItIsRefused(t *testing.T) {
+	c := newCell(t, 1, store.Config{})
+	dir := c.tlsDir(link.Reader, "billing")
+	biller := testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: dir}))
+	defer biller.Close()
+	tell := func() error {
+		_, err := biller.Witness(testkit.Context(c), cell.WitnessRequest{Database: &cell.Database{Owner: "db-1", ID: "a"}})
+		return err
+	}
+	if err := tell(); cell.CodeOf(err) != cell.Forbidden {
 		t.Fatalf("a reader's certificate gets %v", err)
 	}
-	c.check(certs.Issue(c.ca, leaderDir, certs.Request{Role: link.Biller, Name: "billing", Valid: time.Hour}))
-	testkit.Eventually(t, "the new certificate to be used", func() bool { return leader() == nil })
+	c.check(certs.Issue(c.ca, dir, certs.Request{Role: link.Biller, Name: "billing", Valid: time.Hour}))
+	testkit.Eventually(t, "the new certificate to be used", func() bool { return tell() == nil })
 }
 
 func TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo(t *testing.T) {

@@ -37,7 +37,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("PUT /v1/readers/{name}", s.setReader, link.Reader, link.Operator)
 	route("DELETE /v1/readers/{name}", s.deleteReader, link.Reader, link.Operator)
 	route("PUT /v1/readers/{name}/progress", s.readerProgress, link.Reader, link.Operator)
-	route("POST /v1/databases", s.witness, link.Reader, link.Operator)
+	route("POST /v1/databases", s.witness, link.Biller, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/fence", s.fence, link.Operator)
 	route("POST /v1/hosts/{host}/{epoch}/lost", s.declareLost, link.Operator)
 	route("POST /v1/cell/upgrade", s.upgrade, link.Operator)

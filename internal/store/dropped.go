@@ -9,7 +9,7 @@ import (
 )
 
 func (s *server) mountDropped(mux *http.ServeMux) {
-	mux.HandleFunc("PUT /v1/readers/{name}/dropped", s.leaderRoute(s.markDropped, link.Reader, link.Operator))
+	mux.HandleFunc("PUT /v1/readers/{name}/dropped", s.leaderRoute(s.markDropped, link.Biller, link.Operator))
 	mux.HandleFunc("DELETE /v1/cell/dropped", s.leaderRoute(s.reopen, link.Operator))
 }
 

@@ -37,6 +37,8 @@ func readerName(r *http.Request) (name, owner string, err error) {
 		return "", "", cell.Errorf(cell.Invalid, "owner %.300q must be 1 to %d %s", owner, maxOwnerBytes, nameCharacters)
 	case !peer.Is(link.Operator) && name != peer.Name:
 		return "", "", cell.Errorf(cell.Forbidden, "%v may register only its own position, not that of %q", peer, name)
+	case cell.IsDatabaseOwner(owner) && !peer.Is(link.Biller, link.Operator):
+		return "", "", cell.Errorf(cell.Forbidden, "%s is the owner of a billing database, and %v may not speak for one: use `plimsoll certs issue biller %s`", owner, peer, name)
 	}
 	return name, owner, nil
 }
@@ -131,15 +133,9 @@ func (s *server) witness(w http.ResponseWriter, r *http.Request) (any, error) {
 	if d := request.Database; d != nil && (!isOwner(d.Owner) || !isOwner(d.ID) || d.IDPrefix != "" && !isOwner(d.IDPrefix)) {
 		return nil, cell.Errorf(cell.Invalid, "a database's owner, id and any id_prefix must be 1 to %d %s", maxOwnerBytes, nameCharacters)
 	}
-	by := intake.ByReader
-	if peer := link.PeerOf(r); peer.Bills {
-		by = intake.ByBiller
-	} else if peer.Is(link.Operator) {
-		by = intake.ByOperator
-	}
 	var testimony cell.Testimony
 	err := s.change(r, func(done func(error), now clock.Now) {
-		s.core.Witness(request, by, func(t cell.Testimony, err error) { testimony = t; done(err) }, now)
+		s.core.Witness(request, func(t cell.Testimony, err error) { testimony = t; done(err) }, now)
 	})
 	if err != nil {
 		return nil, err

@@ -13,6 +13,6 @@
 | The role as the organizational unit | Replicas and clients of 0.5.0 refuse that certificate. They ignore a URI. |
 | Marking new readers' certificates instead | The hole would stay until every reader was renewed, and for good with an outside CA. |
 
-**Left.** A cell that has yet to hear a biller's certificate believes a reader's, since 0.5.0's billers have no other.
+**Left at first.** A cell that had yet to hear a biller's certificate believed a reader's, since 0.5.0's billers have no other. Bug 5051 ends that.
 
-**Test.** `TestBug3322OnlyItsBillerSpeaksForADatabase`.
+**Test.** `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase`.

@@ -139,15 +139,11 @@ func Knows(t cell.Testimony, id string) bool {
 }
 
 // databasesOf adds the databases of which a cell has only a position, as below cell.WitnessLevel. Those have no list of cells.
-// Any reader can register such a position, so none counts once the cell has heard a biller's certificate.
 func databasesOf(t cell.Testimony) []cell.Database {
 	known := slices.Clone(t.Databases)
-	if t.Guarded() {
-		return known
-	}
 	for _, r := range t.Readers {
 		kept := slices.ContainsFunc(t.Databases, func(d cell.Database) bool { return d.Owner == r.Owner })
-		if name, _ := cell.SplitOwner(r.Name); !kept && strings.HasPrefix(r.Owner, "db-") {
+		if name, _ := cell.SplitOwner(r.Name); !kept && cell.IsDatabaseOwner(r.Owner) {
 			known = append(known, cell.Database{
 				Owner: r.Owner, ID: name, ClosedThrough: r.ClosedThrough, Frontier: r.ClosedThrough, HeardAt: r.SaidAt, Running: r.Running,
 			})

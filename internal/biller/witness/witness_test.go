@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
@@ -256,7 +255,7 @@ func TestBug2250And2275ANewDatabaseNeedsToBeMeant(t *testing.T) {
 		"another kind of reader":          {other: cell.ReaderStatus{Reader: cell.Reader{Owner: "archive"}, ClosedThrough: 2}},
 	} {
 		if c.other.Owner == "" {
-			c.other.Owner = "db-1"
+			c.other.Owner = "db-00000001"
 		}
 		n := Newcomer{From: c.from, Cells: []Heard{{Testimony: cell.Testimony{Readers: []cell.ReaderStatus{c.other}}}}}
 		if _, err := n.Begin(); (err != nil) != c.refused {
@@ -267,8 +266,8 @@ func TestBug2250And2275ANewDatabaseNeedsToBeMeant(t *testing.T) {
 
 func TestACellThatMayHaveBeenBilledKeepsTheEmptyPrefix(t *testing.T) {
 	t.Parallel()
-	position := []cell.ReaderStatus{{Reader: cell.Reader{Owner: "db-1"}, ClosedThrough: 2}}
-	dropper := []cell.Database{{Owner: "db-1", ID: "a", Cells: []cell.BilledCell{{ID: 1}, {Until: 2}}}}
+	position := []cell.ReaderStatus{{Reader: cell.Reader{Owner: "db-00000001"}, ClosedThrough: 2}}
+	dropper := []cell.Database{{Owner: "db-00000001", ID: "a", Cells: []cell.BilledCell{{ID: 1}, {Until: 2}}}}
 	for name, c := range map[string]struct {
 		heard  Heard
 		prefix string
@@ -290,9 +289,9 @@ func TestACellThatMayHaveBeenBilledKeepsTheEmptyPrefix(t *testing.T) {
 // A cell below the level of witnesses has only the database's position, which says nothing of ids.
 func TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2(t *testing.T) {
 	t.Parallel()
-	kept := cell.Database{Owner: "db-1", ID: "a", IDPrefix: "first", Cells: []cell.BilledCell{{ID: 1}, {ID: 2}}, ClosedThrough: 2, Frontier: 2, HeardAt: 5}
+	kept := cell.Database{Owner: "db-00000001", ID: "a", IDPrefix: "first", Cells: []cell.BilledCell{{ID: 1}, {ID: 2}}, ClosedThrough: 2, Frontier: 2, HeardAt: 5}
 	for _, saidAt := range []event.Time{4, 6} {
-		position := cell.ReaderStatus{Reader: cell.Reader{Name: "billing", Owner: "db-1"}, ClosedThrough: 2, SaidAt: saidAt}
+		position := cell.ReaderStatus{Reader: cell.Reader{Name: "billing", Owner: "db-00000001"}, ClosedThrough: 2, SaidAt: saidAt}
 		n := Newcomer{Intent: Replace, FreshPrefix: "fresh", Cells: []Heard{
 			{cell.Status{CellID: 1}, cell.Testimony{Level: 3, Databases: []cell.Database{kept}}},
 			{cell.Status{CellID: 2}, cell.Testimony{Level: 2, Readers: []cell.ReaderStatus{position}}},
@@ -313,22 +312,19 @@ func TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase(t *testing.
 	}
 }
 
-func TestBug3322AReadersPositionIsNoDatabaseOnceABillerHasSpoken(t *testing.T) {
-	own := Own{Database: cell.Database{Owner: "db-1.a", ID: "a", ClosedThrough: 5, Frontier: 5}, Window: time.Microsecond}
-	forged := cell.ReaderStatus{Reader: cell.Reader{Name: "dashboard", Owner: "db-1.b"}, ClosedThrough: 9}
-	for _, certified := range []bool{false, true} {
-		kept := own.Database
-		kept.Certified = certified
-		v, err := Compare(own, cell.Testimony{Databases: []cell.Database{kept}, Readers: []cell.ReaderStatus{forged}}, true)
-		if err != nil || (v.Setback == nil) != certified {
-			t.Errorf("certified %t: %+v, %v", certified, v, err)
+func TestBug3322OnlyAPositionThatNeedsABillersRoleIsTakenForADatabase(t *testing.T) {
+	for owner, refused := range map[string]bool{"db-0123abcd": true, "db-0123abcd.x": true, "db-main": false, "db-0123abcde": false} {
+		position := cell.ReaderStatus{Reader: cell.Reader{Name: "dashboard", Owner: owner}, ClosedThrough: 9}
+		n := Newcomer{Cells: []Heard{{Testimony: cell.Testimony{Readers: []cell.ReaderStatus{position}}}}}
+		if _, err := n.Begin(); (err != nil) != refused {
+			t.Errorf("beside %s: %v", owner, err)
 		}
 	}
 }
 
 func TestBug3321AReplacementMustBeToldAPrefixThatTheCellsHaveForgotten(t *testing.T) {
 	t.Parallel()
-	known := []cell.Database{{Owner: "db-1", ID: "a", IDPrefix: "old-"}}
+	known := []cell.Database{{Owner: "db-00000001", ID: "a", IDPrefix: "old-"}}
 	for _, c := range []struct {
 		cell.Testimony
 		said *string

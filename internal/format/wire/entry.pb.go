@@ -1658,8 +1658,8 @@ type Database struct {
 	ClosedThrough int64                  `protobuf:"fixed64,5,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
 	Frontier      int64                  `protobuf:"fixed64,6,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	HeardAt       int64                  `protobuf:"fixed64,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"` // the cell clock
-	Certified     bool                   `protobuf:"varint,15,opt,name=certified,proto3" json:"certified,omitempty"`
-	CloseAt       []*CloseAtChange       `protobuf:"bytes,16,rep,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"` // by from
+	Certified     bool                   `protobuf:"varint,15,opt,name=certified,proto3" json:"certified,omitempty"`            // only release 0.6.0 sets and reads it
+	CloseAt       []*CloseAtChange       `protobuf:"bytes,16,rep,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"`  // by from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -72,7 +72,7 @@ func (h *host) sendBacklog(left uint64, bound event.Time, times ...event.Time) {
 
 func (r *rig) tell(d cell.Database) (before cell.Testimony) {
 	r.check(r.ask(func(done func(error), now clock.Now) {
-		r.leader.Witness(cell.WitnessRequest{Database: &d}, ByOperator, func(t cell.Testimony, err error) { before = t; done(err) }, now)
+		r.leader.Witness(cell.WitnessRequest{Database: &d}, func(t cell.Testimony, err error) { before = t; done(err) }, now)
 	}))
 	return before
 }

@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"slices"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -13,21 +11,9 @@ import (
 // maxListed limits a database's lists of cells and of changes to --close-at.
 const maxListed = 1024
 
-// Speaker is what the certificate of a request to Witness proves.
-type Speaker uint8
-
-const (
-	// ByReader is a reader's certificate, which is all that a biller of release 0.5.0 has.
-	ByReader Speaker = iota
-	// ByBiller is a biller's.
-	ByBiller
-	// ByOperator is an operator's, or a connection without TLS.
-	ByOperator
-)
-
 // Witness says what the cell knows of billing databases, and then adds what the request says of one.
 // Nothing is ever taken back, so a late or repeated request does no harm.
-func (c *Core) Witness(request cell.WitnessRequest, by Speaker, done func(cell.Testimony, error), now clock.Now) {
+func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, error), now clock.Now) {
 	var t cell.Testimony
 	c.change(func(d *draft.Draft) error {
 		t = cell.Testimony{
@@ -45,14 +31,7 @@ func (c *Core) Witness(request cell.WitnessRequest, by Speaker, done func(cell.T
 		if request.Database == nil || t.Level < cell.WitnessLevel {
 			return nil
 		}
-		if by == ByReader && !mayReaderTell(t, *request.Database) {
-			return cell.Errorf(cell.Forbidden, "only a biller's certificate may speak for a billing database here: "+
-				"issue this one again with `plimsoll certs issue biller NAME`")
-		}
-		said := *request.Database
-		said.Certified = false
-		merged := t.Merged(said)
-		merged.Certified = merged.Certified || by == ByBiller
+		merged := t.Merged(*request.Database)
 		if max(len(merged.Cells), len(merged.CloseAt)) > maxListed {
 			return cell.Errorf(cell.Invalid, "a database may list %d cells, and as many changes of --close-at", maxListed)
 		}
@@ -60,18 +39,10 @@ func (c *Core) Witness(request cell.WitnessRequest, by Speaker, done func(cell.T
 	}, func(err error) { done(t, err) }, now)
 }
 
-// mayReaderTell reports whether a reader's certificate may speak for a database. Once the cell has heard a biller's,
-// it may only go on with a database that the cell already knows, and whose own biller has yet to be renewed.
-func mayReaderTell(t cell.Testimony, said cell.Database) bool {
-	known := slices.ContainsFunc(t.Databases, func(d cell.Database) bool { return d.Owner == said.Owner && d.ID == said.ID })
-	renewed := slices.ContainsFunc(t.Databases, func(d cell.Database) bool { return d.ID == said.ID && d.Certified })
-	return !t.Guarded() || known && !renewed
-}
-
 func databaseOf(w *wire.Database, now event.Time) cell.Database {
 	d := cell.Database{
 		Owner: w.Owner, ID: w.Id, IDPrefix: w.IdPrefix, ClosedThrough: event.Time(w.ClosedThrough), Frontier: event.Time(w.Frontier),
-		HeardAt: event.Time(w.HeardAt), Running: event.Time(w.HeardAt).Add(runningFor) > now, Certified: w.Certified,
+		HeardAt: event.Time(w.HeardAt), Running: event.Time(w.HeardAt).Add(runningFor) > now,
 	}
 	for _, c := range w.Cells {
 		d.Cells = append(d.Cells, cell.BilledCell{ID: c.Id, Name: c.Name, Until: event.Time(c.Until)})
@@ -85,7 +56,6 @@ func databaseOf(w *wire.Database, now event.Time) cell.Database {
 func wireOf(d cell.Database, now event.Time) *wire.Database {
 	w := &wire.Database{
 		Owner: d.Owner, Id: d.ID, IdPrefix: d.IDPrefix, ClosedThrough: int64(d.ClosedThrough), Frontier: int64(d.Frontier), HeardAt: int64(now),
-		Certified: d.Certified,
 	}
 	for _, c := range d.Cells {
 		w.Cells = append(w.Cells, &wire.BilledCell{Id: c.ID, Name: draft.Clip(c.Name), Until: int64(c.Until)})

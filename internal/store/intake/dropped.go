@@ -27,7 +27,7 @@ func (c *Core) SetDropped(by string, byOperator bool, turn Turn, done func(error
 }
 
 // whyNotOnlyBiller returns "" if the reader with that name has closed windows of the cell, and only archivers read it besides.
-// Any reader can claim to have closed a window. But a cell that has had hosts would list its biller too, if it had another.
+// A cell that has had hosts would list any other biller that it had.
 func whyNotOnlyBiller(l *ledger.Ledger, name string) string {
 	if l.Unconfirmed() {
 		return "a cell in recovery may have forgotten who bills it"

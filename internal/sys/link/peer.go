@@ -21,7 +21,7 @@ const (
 	Reader   Role = "reader"
 	Operator Role = "operator"
 	// Biller is a Reader that also speaks for a billing database. Its certificate is a reader's with BillerURI,
-	// so whatever takes a reader's takes it, release 0.5.0 included.
+	// so whatever takes a reader's takes it.
 	Biller Role = "biller"
 	// Anyone is the caller on a connection without TLS. No certificate gives this role.
 	Anyone Role = "anyone"
