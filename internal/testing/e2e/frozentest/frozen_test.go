@@ -37,12 +37,13 @@ type fleet struct {
 
 var (
 	third, fourth, fifth = fleet{"v0.3.0", "third", "borrowed"}, fleet{"v0.4.0", "fourth", "spot"}, fleet{"v0.5.0", "fifth", "spot"}
+	sixth                = fleet{"v0.6.0", "sixth", "spot"}
 
 	hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
 )
 
 func eachFleet(t *testing.T, test func(fleet, *testing.T)) {
-	for _, f := range []fleet{third, fourth, fifth} {
+	for _, f := range []fleet{third, fourth, fifth, sixth} {
 		t.Run(f.release, func(t *testing.T) { test(f, t) })
 	}
 }
@@ -213,19 +214,40 @@ func TestP7TheFrozenDatabasesResumeWithTheSameBills(t *testing.T) {
 	eachFleet(t, fleet.testDatabases)
 }
 
-func (f fleet) testDatabases(t *testing.T) {
+func (f fleet) testDatabases(t *testing.T) { f.testResuming(t, "bills", "--by-tenant") }
+
+// These databases have passed hosts, whose late events are still to come, and a window that only their transcript has.
+func TestP7TheFrozenDatabasesAtTheCutoffResumeWithTheSameBills(t *testing.T) {
+	windows := sixth.answer("windows.jsonl") // the cutoff goes on with the clock
+	sixth.testResuming(t, "cutoff", "--close-at=cutoff", fmt.Sprint("--to=", windows[len(windows)-1]["end"]))
+}
+
+// testResuming bills on from a frozen database in some mode, and compares the listings that some flags give.
+func (f fleet) testResuming(t *testing.T, name, mode string, flags ...string) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		addr, _ := startReplica(t, f.thaw(t, "replica"))
 		dsn := fresh()
-		want := f.answer(filepath.Base(billingtest.Thaw(t, f.path("bills"), dsn)) + ".jsonl")
+		want := f.answer(filepath.Base(billingtest.Thaw(t, f.path(name), dsn)) + ".jsonl")
+		list := func(listing string) ([]record, error) {
+			return command(t.Context(), append([]string{"bills", "--db", dsn, "--json", listing}, flags...)...)
+		}
+		frozen, err := command(t.Context(), "bills", "--db", dsn, "--json") // a reader takes the format as it is
+		if testkit.Check(t, err); len(frozen) == 0 {
+			t.Fatal("no rows are listed before the upgrade")
+		}
+		for _, row := range frozen {
+			if !slices.ContainsFunc(want, func(r record) bool { return differ([]record{row}, []record{r}, "commit_number") == nil }) {
+				t.Errorf("before the upgrade it lists %v", row)
+			}
+		}
 		testkit.Background(t, func(ctx context.Context) error {
-			cli.Main(ctx, []string{"tally", "--store", f.cell + "=" + addr, "--db", dsn, "--by-tenant"}, nil, io.Discard, t.Output())
+			cli.Main(ctx, []string{"tally", "--store", f.cell + "=" + addr, "--db", dsn, mode}, nil, io.Discard, t.Output())
 			return nil
 		})
 		testkit.Retry(t, func() error {
 			var got []record
 			for _, listing := range []string{"--json", "--windows", "--adjustments"} {
-				records, err := command(t.Context(), "bills", "--db", dsn, "--json", listing)
+				records, err := list(listing)
 				if err != nil {
 					return err
 				}
@@ -250,7 +272,7 @@ func (f fleet) testArchive(t *testing.T) {
 
 func TestTheFrozenVolumeGivesItsEvents(t *testing.T) {
 	t.Parallel()
-	for _, f := range []fleet{fourth, fifth} {
+	for _, f := range []fleet{fourth, fifth, sixth} {
 		addr, _ := startReplica(t, f.thaw(t, "volumes"))
 		events := testkit.Must(command(t.Context(), "read", "--store", addr, "--timeout", "1m"))
 		testkit.Check(t, differ(events, f.answer("volumes.jsonl")))
