@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// Release 0.5.0 kept the table in a file beside a SQLite database. That file is still read, and never written.
-	formerSuffix = ".deliveries"
-	timeout      = 30 * time.Second
+	// A SQLite database before ownTableFormat has the table in a file beside it. That file is still read after the upgrade.
+	formerSuffix, ownTableFormat = ".deliveries", 8
+
+	timeout = 30 * time.Second
 )
 
 // Mark stands for one moment in the life of a state.
@@ -33,6 +34,8 @@ type Mark struct {
 // Witness is the record of one billing database. It connects for each call, and so follows a failover or a restore.
 type Witness struct {
 	DSN string
+
+	isFormer bool // DSN is the file beside one
 }
 
 // Latest returns the latest mark under any of the names, or the zero Mark.
@@ -66,7 +69,7 @@ func readMarks(ctx context.Context, dsn string) (map[string]Mark, error) {
 		Mark
 	}
 	marks := map[string]Mark{}
-	return marks, transact(ctx, dsn, false, func(ctx context.Context, tx *sql.Tx) error {
+	return marks, Witness{DSN: dsn}.transact(ctx, false, func(ctx context.Context, tx *sql.Tx) error {
 		fields := func(e *entry) []any { return []any{&e.name, &e.Serial, &e.Through} }
 		entries, err := state.QueryAll(ctx, tx, fields, "SELECT name, serial, through FROM deliveries")
 		for _, e := range entries {
@@ -79,16 +82,45 @@ func readMarks(ctx context.Context, dsn string) (map[string]Mark, error) {
 // Record saves a mark under each name that has no later one.
 func (w Witness) Record(ctx context.Context, names []string, mark Mark) error {
 	r := request{names, mark}
-	if dbconn.IsFile(w.DSN) && w.handOver(ctx, r, takeWithin) {
+	if !dbconn.IsFile(w.DSN) {
+		return w.write(ctx, r)
+	}
+	switch former, err := w.formerFile(ctx); {
+	case err != nil:
+		return fmt.Errorf("nothing is sent to Stripe until `deliver` can record that with the billing database: %w", err)
+	case former != "":
+		return Witness{DSN: former, isFormer: true}.write(ctx, r)
+	case w.handOver(ctx, r, takeWithin):
 		return w.await(ctx, r)
 	}
 	return w.write(ctx, r)
 }
 
+// formerFile returns the file that has the table of a SQLite database of an earlier format, and creates it if need be.
+// The path is empty for any other format.
+func (w Witness) formerFile(ctx context.Context) (path string, err error) {
+	db, err := open(ctx, w.DSN)
+	if err != nil {
+		return "", err
+	}
+	var format int
+	if err := errors.Join(db.pool.QueryRowContext(ctx, "SELECT version FROM biller").Scan(&format), db.close()); err != nil || format >= ownTableFormat {
+		return "", err
+	}
+	if path, err = filepath.EvalSymlinks(w.DSN); err != nil {
+		return "", err
+	}
+	file, err := sqlitefile.Open(ctx, path+formerSuffix, true)
+	if err != nil {
+		return "", err
+	}
+	return path + formerSuffix, file.Close()
+}
+
 func (w Witness) write(ctx context.Context, r request) error {
 	const record = `INSERT INTO deliveries VALUES ($1, $2, $3)
 		ON CONFLICT (name) DO UPDATE SET serial = excluded.serial, through = excluded.through WHERE deliveries.serial < excluded.serial`
-	return transact(ctx, w.DSN, true, func(ctx context.Context, tx *sql.Tx) error {
+	return w.transact(ctx, true, func(ctx context.Context, tx *sql.Tx) error {
 		for _, name := range r.Names {
 			if _, err := tx.ExecContext(ctx, record, name, r.Mark.Serial, r.Mark.Through); err != nil {
 				return err
@@ -100,7 +132,7 @@ func (w Witness) write(ctx context.Context, r request) error {
 
 // transact does work in one transaction. If the table is missing, a write creates it, and a read has nothing to do.
 // On SQLite only a write takes the biller's lock.
-func transact(ctx context.Context, dsn string, writes bool, work func(context.Context, *sql.Tx) error) (err error) {
+func (w Witness) transact(ctx context.Context, writes bool, work func(context.Context, *sql.Tx) error) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("nothing is sent to Stripe until `deliver` can create and write the billing database's table `deliveries`: %w", err)
@@ -108,7 +140,7 @@ func transact(ctx context.Context, dsn string, writes bool, work func(context.Co
 	}()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	db, err := open(ctx, dsn)
+	db, err := open(ctx, w.DSN)
 	if err != nil {
 		return err
 	}
@@ -130,6 +162,9 @@ func transact(ctx context.Context, dsn string, writes bool, work func(context.Co
 	}
 	if err := work(ctx, tx); err != nil || !writes {
 		return err
+	}
+	if w.isFormer {
+		return tx.Commit()
 	}
 	return db.commit(ctx, tx)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -45,6 +46,23 @@ func newBills(t *testing.T) string {
 }
 
 func TestInSQLite(t *testing.T) { keepsTheLatestMarkOfEachAccount(t, Witness{DSN: newBills(t)}) }
+
+// Release 0.6.0 looks only beside such a database, and its biller may still be running.
+func TestADatabaseOfFormat7HasItsMarksBesideItUntilItIsUpgraded(t *testing.T) {
+	w := Witness{DSN: filepath.Join(t.TempDir(), "bills.db")}
+	billingtest.Thaw(t, "../../testdata/release-0.6.0/bills", w.DSN)
+	keepsTheLatestMarkOfEachAccount(t, w)
+	own, beside := testkit.Must(readMarks(t.Context(), w.DSN)), testkit.Must(readMarks(t.Context(), w.DSN+".deliveries"))
+	if len(own) != 0 || len(beside) != 3 {
+		t.Fatalf("it has the marks %v, and %v are beside it", own, beside)
+	}
+	testkit.Check(t, testkit.Must(billdb.Open(t.Context(), w.DSN)).Close())
+	testkit.Check(t, w.Record(t.Context(), []string{"new key"}, Mark{Serial: 3}))
+	own = testkit.Must(readMarks(t.Context(), w.DSN))
+	if latest := testkit.Must(w.Latest(t.Context(), []string{"new key", "meter"})); len(own) != 1 || latest != beside["meter"] {
+		t.Errorf("once upgraded it has the marks %v, and the latest is %v", own, latest)
+	}
+}
 
 func TestAReadingDoesNotWaitForTheBiller(t *testing.T) {
 	ctx, w, names := t.Context(), Witness{DSN: newBills(t)}, []string{"meter"}
