@@ -309,3 +309,23 @@ func toFormat5(db *DB) string {
 	}
 	return billingtest.ToFormat5
 }
+
+// Time by the square of the meters would be several minutes.
+func TestBug5114TheViewsReadARowOfManyMeters(t *testing.T) {
+	t.Parallel()
+	const meters = 200_000
+	admin, url := billingtest.Postgres(t)
+	rows, clerk := newRows(1), lines.Clerk{Ledger: new(lines.Room).NewLedger()}
+	for i := range meters {
+		clerk.AddMeter(lines.Account{}, `{"k":"v"}`, fmt.Sprintf("m%06d", i), wide.OfInt(1<<40))
+	}
+	clerk.Flush()
+	rows.finish(clerk.Ledger)
+	testkit.Check(t, load(t, openNew(t, url)).Write(t.Context(), hour(0, rows...)))
+	testkit.Must(admin.Exec(t.Context(), "SET statement_timeout = '1min'"))
+	for _, view := range []string{"bills", "bill_lines"} {
+		if n := rowsOf(t, admin, view+", json_each_text(CAST(meters AS json)) WHERE value = '1099511627776'"); n != meters {
+			t.Errorf("%s has %d of the meters", view, n)
+		}
+	}
+}

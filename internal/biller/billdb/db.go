@@ -49,7 +49,8 @@ var (
 		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
 		hasSchema: `SELECT count(*) > 0 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 			WHERE nspname = current_schema() AND relname = 'biller'`,
-		beginRead: endIfFrozen,
+		// The cast fails on a standby, which may lag. A pooler can put one behind a connection that began at the primary.
+		beginRead: endIfFrozen + ", CAST(CASE WHEN pg_is_in_recovery() THEN 'the server is a standby' ELSE '0' END AS INTEGER)",
 		// A server that is set to acknowledge commits early must not lose a closed window.
 		beginWrite: endIfFrozen + `,
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,

@@ -29,7 +29,7 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	if db.dialect == postgres {
-		if _, err := tx.ExecContext(ctx, schema.NoteOldTables); err != nil {
+		if _, err := tx.ExecContext(ctx, schema.NoteRights); err != nil {
 			return err
 		}
 	}
@@ -46,7 +46,7 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 	if err := db.upgradeFrom7(ctx, tx); err != nil || db.dialect != postgres {
 		return err
 	}
-	_, err = tx.ExecContext(ctx, schema.ShareNewTables)
+	_, err = tx.ExecContext(ctx, schema.KeepRights)
 	return err
 }
 

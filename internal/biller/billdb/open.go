@@ -12,7 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 )
 
-// connections is the size of the pool, apart from PostgreSQL's sessions for pages. Each SQLite connection has its own cache.
+// connections is how many a DB may have, apart from PostgreSQL's sessions for pages. Each SQLite connection has its own cache.
 const connections = 6
 
 // DB is a billing database. It is safe for concurrent use, also by several processes.
@@ -75,7 +75,7 @@ func (db *DB) connect(ctx context.Context, dsn string) (*DB, error) {
 func (db *DB) use(pool *sql.DB, d *dialect) {
 	size := connections
 	if d == postgres && db.writes {
-		size += stageSessions + streamCount
+		size += stageSessions + streamCount - dbconn.Probes
 	}
 	pool.SetMaxOpenConns(size)
 	pool.SetMaxIdleConns(size)

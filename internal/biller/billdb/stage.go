@@ -109,9 +109,10 @@ func (s *staging) write(ctx context.Context) error {
 func (s *staging) copySheets(ctx context.Context, next func() *stagedSheet) error {
 	// The server runs the last statement without waiting for the client, so a biller that freezes holds no lock on the head.
 	// It waits for whoever has locked the head, since most such transactions leave the commit's number alone.
-	copyPages := fmt.Sprintf(`SET LOCAL synchronous_commit = off; COPY bill_pages FROM STDIN (FORMAT binary);
+	// Without the BEGIN, a server that refused the pages would report itself idle, and a pooler would pass it on in the middle of one.
+	copyPages := beginWriting + fmt.Sprintf(`; SET LOCAL synchronous_commit = off; COPY bill_pages FROM STDIN (FORMAT binary);
 		DELETE FROM bill_pages WHERE window_start = ANY (ARRAY%s) AND batch = %d
-		AND NOT EXISTS (SELECT 1 FROM biller WHERE commit_number = %d FOR SHARE)`, jsonText(s.starts), s.batch, s.after)
+		AND NOT EXISTS (SELECT 1 FROM biller WHERE commit_number = %d FOR SHARE); COMMIT`, jsonText(s.starts), s.batch, s.after)
 	conn, err := s.db.sql.Conn(ctx)
 	if err != nil {
 		return err
@@ -126,6 +127,9 @@ func (s *staging) copySheets(ctx context.Context, next func() *stagedSheet) erro
 	}()
 	err = withDriver(conn, func(conn *pgx.Conn) error {
 		_, err := conn.PgConn().CopyFrom(ctx, from, copyPages)
+		if err != nil {
+			_ = conn.Close(ctx) // which ends the transaction
+		}
 		return err
 	})
 	_ = from.Close()

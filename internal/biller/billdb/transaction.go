@@ -7,14 +7,21 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 )
 
 // snapshot makes a transaction's reads see one state of the database.
 var snapshot = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}
+
+// beginWriting is for PostgreSQL. Whatever the server's default, a writer that has waited for a lock must see what its rival committed.
+const beginWriting = "BEGIN ISOLATION LEVEL READ COMMITTED"
 
 // transaction is a querier that can also write. PostgreSQL may be far away, so a transaction that writes to it is
 // pipelined: its statements wait, and are sent together when an answer is needed. SQLite runs each at once.
@@ -59,8 +66,7 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 	defer func() { _ = conn.Close() }()
 	tx := &transaction{conn: conn}
 	if writes && db.dialect == postgres {
-		// Whatever the server's default, a writer that has waited for a lock must see what its rival committed.
-		err = tx.send(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED")
+		err = tx.send(ctx, beginWriting)
 	} else if tx.plain, err = conn.BeginTx(ctx, options); err != nil {
 		return err
 	}
@@ -91,6 +97,13 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 func (tx *transaction) commit(ctx context.Context) error {
 	if tx.plain != nil {
 		return tx.plain.Commit()
+	}
+	// Since the server is never asked to cancel these statements, they stop waiting for locks by themselves, a moment after the caller.
+	if deadline, ok := ctx.Deadline(); ok {
+		const limit = "SELECT set_config('lock_timeout', $1, true) WHERE current_setting('lock_timeout') = '0'"
+		isBegin := func(s statement) bool { return s.query == beginWriting }
+		wait := min(max(time.Until(deadline), 0)+time.Second, 24*time.Hour)
+		tx.waiting = slices.Insert(tx.waiting, 1+slices.IndexFunc(tx.waiting, isBegin), statement{query: limit, args: []any{wait.Milliseconds()}})
 	}
 	tx.waiting = append(tx.waiting, statement{query: "commit"})
 	return tx.flush(ctx)
@@ -155,7 +168,7 @@ func (tx *transaction) flush(ctx context.Context) error {
 	}
 	rest := tx.waiting
 	tx.waiting = nil
-	tx.failure = withDriver(tx.conn, func(conn *pgx.Conn) error {
+	exchange := func(conn *pgx.Conn) error {
 		results := conn.PgConn().ExecBatch(ctx, &batch)
 		for ; results.NextResult(); rest = rest[1:] {
 			tag, err := results.ResultReader().Close()
@@ -165,6 +178,12 @@ func (tx *transaction) flush(ctx context.Context) error {
 			tx.count(rest[0].table, rest[0].each*tag.RowsAffected())
 		}
 		return results.Close()
+	}
+	tx.failure = withDriver(tx.conn, func(conn *pgx.Conn) error {
+		if rest[len(rest)-1].query == "commit" {
+			return dbconn.Uncancelled(conn, func() error { return exchange(conn) })
+		}
+		return exchange(conn)
 	})
 	if refusal, ok := errors.AsType[*pgconn.PgError](tx.failure); ok && refusal.Code == failedCast && len(rest) > 0 {
 		tx.failure = cmp.Or(rest[0].unmet, tx.failure)

@@ -32,5 +32,5 @@ func Interrupted(err error) bool {
 		return false
 	}
 	lost := func(target error) bool { return errors.Is(err, target) }
-	return pgconn.Timeout(err) || slices.ContainsFunc([]error{io.EOF, io.ErrUnexpectedEOF, driver.ErrBadConn, pgconn.ErrConnClosed}, lost)
+	return pgconn.Timeout(err) || slices.ContainsFunc([]error{io.EOF, io.ErrUnexpectedEOF, driver.ErrBadConn, pgconn.ErrConnClosed, errStandby}, lost)
 }

@@ -3,12 +3,11 @@ package dbconn
 import (
 	"context"
 	"crypto/tls"
-	"database/sql"
 	"database/sql/driver"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,7 +34,11 @@ type tenure struct {
 
 const tenureKey = "plimsoll tenure"
 
-var errReplaced = errors.New("another server has become the primary")
+var (
+	errReplaced = errors.New("another server has become the primary")
+	// A writer reads no standby, since one that lags would pass for a database that has gone back.
+	errStandby = errors.New("the server is a standby")
+)
 
 func newTenure(server int, startedAt time.Time) *tenure {
 	t := &tenure{server: server, startedAt: startedAt}
@@ -50,7 +53,12 @@ func newPrimary(config *pgx.ConnConfig) *primary {
 		}
 		return nil
 	})
-	return &primary{servers: serversOf(config, expire), tenure: newTenure(0, time.Time{})}
+	prepare := stdlib.OptionBeforeConnect(func(ctx context.Context, own *pgx.ConnConfig) error {
+		guardCancelling(ctx, own)
+		spareIfProbing(ctx, own)
+		return nil
+	})
+	return &primary{servers: serversOf(config, expire, prepare), tenure: newTenure(0, time.Time{})}
 }
 
 func (p *primary) Driver() driver.Driver { return p.servers.Driver() }
@@ -61,14 +69,17 @@ func (p *primary) current() *tenure {
 	return p.tenure
 }
 
-func (p *primary) Connect(ctx context.Context) (driver.Conn, error) { return p.connect(ctx, headStart) }
+func (p *primary) Connect(ctx context.Context) (driver.Conn, error) {
+	return p.connect(ctx, p.servers, headStart)
+}
 
-func (p *primary) connect(ctx context.Context, headStart time.Duration) (driver.Conn, error) {
+func (p *primary) connect(ctx context.Context, among servers, headStart time.Duration) (driver.Conn, error) {
 	began := p.current()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(began.ended, cancel)()
-	conn, nth, err := slices.Concat(p.servers[began.server:], p.servers[:began.server]).connect(ctx, headStart)
+	cancels := new(atomic.Bool)
+	conn, nth, err := slices.Concat(among[began.server:], among[:began.server]).connect(context.WithValue(ctx, mayCancel{}, cancels), headStart)
 	if err != nil {
 		return nil, err
 	}
@@ -76,8 +87,9 @@ func (p *primary) connect(ctx context.Context, headStart time.Duration) (driver.
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
+	cancels.Store(true)
 	raw := conn.(*stdlib.Conn).Conn().PgConn()
-	raw.CustomData()[tenureKey] = own
+	raw.CustomData()[tenureKey], raw.CustomData()[mayCancelKey] = own, cancels
 	socket, closed := raw.Conn(), raw.CleanupDone()
 	if secure, ok := socket.(*tls.Conn); ok {
 		socket = secure.NetConn() // whose Close never waits for the server
@@ -94,16 +106,20 @@ func (p *primary) connect(ctx context.Context, headStart time.Duration) (driver.
 
 // identify returns the tenure of a connection that was begun in another, and ends that one if a new primary has answered.
 func (p *primary) identify(ctx context.Context, conn *pgx.Conn, began *tenure, server int) (*tenure, error) {
-	var startedAt time.Time
+	// A number, since the text of a time depends on the server's DateStyle.
+	const query = "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) * 1000000 AS BIGINT), pg_is_in_recovery()"
+	var micros int64
 	var standby bool
-	err := conn.QueryRow(ctx, "SELECT pg_postmaster_start_time(), pg_is_in_recovery()", pgx.QueryExecModeExec).Scan(&startedAt, &standby)
-	if err != nil {
+	if err := conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&micros, &standby); err != nil {
 		return nil, err
 	}
+	startedAt := time.UnixMicro(micros)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case standby || startedAt.Equal(p.tenure.startedAt): // a standby's connection is dropped at its first write
+	case standby:
+		return nil, errStandby
+	case startedAt.Equal(p.tenure.startedAt):
 	case p.tenure != began:
 		return nil, errReplaced
 	default:
@@ -113,34 +129,4 @@ func (p *primary) identify(ctx context.Context, conn *pgx.Conn, began *tenure, s
 		p.tenure = newTenure(server, startedAt)
 	}
 	return p.tenure, nil
-}
-
-// watch asks the pool for an answer each second, until ctx ends. For each that does not come, it looks for another primary.
-func (p *primary) watch(ctx context.Context, pool *sql.DB, log *slog.Logger) {
-	const interval, headStart = time.Second, 250 * time.Millisecond
-	var looking sync.WaitGroup
-	defer looking.Wait()
-	for known, wasSilent := p.current(), false; ctx.Err() == nil; {
-		second, cancel := context.WithTimeout(ctx, interval)
-		silent := pool.PingContext(second) != nil && second.Err() != nil && ctx.Err() == nil
-		<-second.Done()
-		cancel()
-		if silent {
-			looking.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-				defer cancel()
-				if conn, err := p.connect(ctx, headStart); err == nil {
-					_ = conn.Close()
-				}
-			})
-		}
-		if silent && !wasSilent {
-			log.Warn("the billing database has not answered for a second; looking for another primary")
-		}
-		if now := p.current(); now != known {
-			log.Info("the billing database has a new primary, or has restarted", "started_at", now.startedAt)
-			known = now
-		}
-		wasSilent = silent
-	}
 }

@@ -108,7 +108,7 @@ func (d *Dialect) Since6() string {
 	if !d.hasPages {
 		return both
 	}
-	return both + "; " + pagesTable + ";" + d.pagedViews()
+	return both + "; " + pagesTable
 }
 
 // Since7 is what format 8 adds and changes.
@@ -117,20 +117,7 @@ func (d *Dialect) Since7() string {
 		passingColumn,
 	}
 	if d.hasPages {
-		statements = append(statements, passingTable())
+		statements = append(statements, passingTable(), d.pagedViews())
 	}
 	return d.Expand(strings.Join(statements, "; "))
 }
-
-// ShareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.
-// Otherwise `bills`, `deliver` and pg_dump would stop at an upgrade, if they have a role of their own. Only pg_dump needs the partitions.
-const ShareNewTables = `DO $$ DECLARE statement text; BEGIN FOR statement IN
-	SELECT format('GRANT SELECT ON %s TO %s', made.oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-	FROM pg_class AS made, pg_class AS windows, aclexplode(windows.relacl)
-	WHERE windows.oid = to_regclass('windows') AND privilege_type = 'SELECT' AND made.relnamespace = windows.relnamespace
-		AND made.relkind IN ('r', 'p', 'v') AND made.oid <> ALL (current_setting('plimsoll.old_tables')::oid[])
-	LOOP EXECUTE statement; END LOOP; END $$`
-
-// NoteOldTables comes before the upgrade, for ShareNewTables.
-const NoteOldTables = `SELECT set_config('plimsoll.old_tables', array_agg(oid)::text, true) FROM pg_class
-	WHERE relnamespace = to_regnamespace(quote_ident(current_schema()))`

@@ -122,13 +122,14 @@ func (d *Dialect) pagedViews() string {
 	LATERAL (SELECT string_to_array(%s, 'a') AS f OFFSET 0) AS record WHERE s.lines = ''`
 		factor = "CAST(CASE f[1] WHEN '0' THEN unit ELSE f[1] END AS NUMERIC)"
 		sums   = "CAST(f[2] AS NUMERIC) * " + factor + ", CAST(f[3] AS NUMERIC) * " + factor + ", CAST(f[4] AS NUMERIC) * " + factor
-		named  = `(SELECT '{' || coalesce(string_agg(CAST(names -> (CAST(f[i] AS INTEGER) / 2) AS TEXT) || ':' || %s, ','), '') || '}'
-		FROM generate_series(%d, cardinality(f), 2) AS i WHERE CAST(f[i] AS INTEGER) %% 2 = %d)`
+		// Each field is read beside the next. A subscript would walk the array from its start each time.
+		named = `(SELECT '{' || coalesce(string_agg(CAST(names -> (CAST(word AS INTEGER) / 2) AS TEXT) || ':' || %[1]s, ','), '') || '}'
+		FROM unnest(f[%[2]d:], f[%[2]d + 1:]) WITH ORDINALITY AS pair (word, amount, i) WHERE CASE i %% 2 WHEN 1 THEN CAST(word AS INTEGER) %% 2 = %[3]d END)`
 		rowAmounts, lineAmounts = 8, 6 // where the pairs begin
 		ofTenant                = "tenants.sheet = s.sheet AND name = tenant"
 	)
-	meters := func(first int) string { return fmt.Sprintf(named, "f[i + 1]", first, 1) }
-	sizes := func(first int) string { return fmt.Sprintf(named, "CAST(f[i + 1] AS NUMERIC) * "+factor, first, 0) }
+	meters := func(first int) string { return fmt.Sprintf(named, "amount", first, 1) }
+	sizes := func(first int) string { return fmt.Sprintf(named, "CAST(amount AS NUMERIC) * "+factor, first, 0) }
 	pageRows := func(table string) string { return fmt.Sprintf(records, PagedSheet(table), "page = 0", "records") }
 	rows := func(table string) string { return table + " AS s, " + pageRows(table) }
 	lines := func(table string) string {

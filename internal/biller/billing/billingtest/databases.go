@@ -87,6 +87,7 @@ postgres = host=%s user=test
 unix_socket_dir = %s
 listen_port = 6432
 auth_type = any
+admin_users = test
 pool_mode = transaction
 min_pool_size = 3
 server_round_robin = 1
