@@ -108,11 +108,22 @@ func distinctLines(selectors []Selector, chosen map[string]string) iter.Seq[map[
 			values = append(values, s.Where[name]...)
 		}
 		slices.Sort(values)
+		tried := map[string]bool{} // values that the same selectors allow act alike
 		for _, value := range append(slices.Compact(values), anyOtherValue) {
+			var left []Selector
+			var places []int
+			for i, s := range selectors {
+				if s.Where[name] == nil || slices.Contains(s.Where[name], value) {
+					left, places = append(left, s), append(places, i)
+				}
+			}
+			kind := fmt.Sprint(places)
+			if tried[kind] {
+				continue
+			}
 			more := maps.Clone(chosen)
-			more[name] = value
-			excluded := func(s Selector) bool { return s.Where[name] != nil && !slices.Contains(s.Where[name], value) }
-			for line := range distinctLines(slices.DeleteFunc(slices.Clone(selectors), excluded), more) {
+			more[name], tried[kind] = value, true
+			for line := range distinctLines(left, more) {
 				if !yield(line) {
 					return
 				}

@@ -81,3 +81,21 @@ func TestAnEditIsRefusedExactlyIfItChangesAFixedWindow(t *testing.T) {
 		t.Errorf("too few edits are taken, or refused: %v", outcomes)
 	}
 }
+
+func TestBug5113ValuesThatActAlikeAreTriedOnce(t *testing.T) {
+	wide := Selector{Amount: Running, Where: map[string][]string{}}
+	for dimension := range 6 {
+		for value := range 20 {
+			wide.Where[fmt.Sprint(dimension)] = append(wide.Where[fmt.Sprint(dimension)], fmt.Sprint(value))
+		}
+	}
+	count := 0
+	for range distinctLines([]Selector{wide, wide}, map[string]string{}) {
+		if count++; count > 7 { // one that is picked, and one for each dimension that can rule it out
+			t.Fatal("too many lines are tried")
+		}
+	}
+	if count != 7 {
+		t.Errorf("%d lines are tried", count)
+	}
+}
