@@ -102,12 +102,22 @@ func (c *calendar) subscriptions(ctx context.Context, n need) ([]account.Subscri
 	return own[n.customer], nil
 }
 
-// subscription returns the subscription to an event's meter, or nil. Of several, it prefers one that is running, and then the oldest.
-func (c *calendar) subscription(ctx context.Context, e *outbox.Event) (best *account.Subscription, err error) {
+// subscription returns the subscription to an event's meter whose invoice is for some time, or nil.
+// Of several, it prefers one that pays for that time, then one that is running, and then the oldest.
+func (c *calendar) subscription(ctx context.Context, e *outbox.Event, at time.Time) (best *account.Subscription, err error) {
 	all, err := c.subscriptions(ctx, needOf(e))
-	for i, s := range all {
-		if !s.Idle && s.MeterID == e.MeterID && (best == nil || best.Ended || !s.Ended && s.Began.Before(best.Began)) {
-			best = &all[i]
+	isBetter := func(s *account.Subscription) bool {
+		switch pays := s.SurelyPays(e.MeterID, at); {
+		case pays != best.SurelyPays(e.MeterID, at):
+			return pays
+		case best.Ended:
+			return true
+		}
+		return !s.Ended && s.Began.Before(best.Began)
+	}
+	for i := range all {
+		if s := &all[i]; !s.Idle && s.MeterID == e.MeterID && (best == nil || isBetter(s)) {
+			best = s
 		}
 	}
 	return best, err

@@ -21,12 +21,13 @@ const unmappedTenant = "the tenant is not under `customers` in the mapping"
 
 // conversion is the work on one row.
 type conversion struct {
-	row      *bills.Row
-	amounts  []amount
-	customer string
-	reading  subscriptionsRead // the customer's
-	record   outbox.Row
-	open     outbox.OpenRow
+	row            *bills.Row
+	amounts        []amount
+	customer       string
+	reading        subscriptionsRead // the customer's
+	changedThrough time.Time         // see crossesChange
+	record         outbox.Row
+	open           outbox.OpenRow
 
 	charges []*charge
 	byKey   map[chargeKey]*charge
@@ -79,10 +80,14 @@ func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []de
 		for _, c := range conversions {
 			// Stripe's total since the state's first row is compared after a loss, so no row of that time may be left out.
 			compared := first <= c.record.WindowEnd && c.record.WindowEnd <= r.lostBefore.Load()
-			if c.row.Start.Std().Before(r.mapping.From) && !compared || c.record.WindowEnd < horizon {
-				continue
+			switch {
+			case c.record.WindowEnd < horizon:
+			case c.row.Start.Std().Before(r.mapping.From) && !compared:
+				err = c.skip(tx)
+			default:
+				err = r.convertRow(tx, &c, fixed)
 			}
-			if err := r.convertRow(tx, &c, fixed); err != nil {
+			if err != nil {
 				return err
 			}
 			if c.refusal != nil {
@@ -104,6 +109,11 @@ func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed)
 	if err != nil {
 		return err
 	}
+	if len(c.row.Adjustments) > 0 {
+		if c.changedThrough, err = tx.ChangedThrough(c.row.Tenant); err != nil {
+			return err
+		}
+	}
 	changed, finished := false, false
 	if earlier != nil {
 		open, err := tx.OpenRow(&c.open)
@@ -118,6 +128,11 @@ func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed)
 	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
 	settled := r.mapping.Settled[c.row.ID]
 	compared := known && !changed && c.record.WindowEnd <= r.lostBefore.Load()
+	if known && !settled && !changed && !finished {
+		if err := r.listCrossing(tx, c); err != nil {
+			return err
+		}
+	}
 	switch {
 	case settled && !compared, known && c.customer == "":
 		c.open.Waits = false
@@ -152,7 +167,7 @@ func (r *Receiver) chargeAmounts(tx *outbox.Tx, c *conversion, settled bool) (er
 	free := map[string]bool{}
 	for _, a := range c.amounts {
 		halfConverted := len(c.record.Waiting) > 0 // by an earlier release
-		if halfConverted && !c.record.Waiting[a.rowKey] {
+		if halfConverted && !c.record.Waiting[a.rowKey] || c.crossesChange(a) {
 			continue
 		}
 		meters, problem := r.metersFor(a)

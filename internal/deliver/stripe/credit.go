@@ -31,7 +31,7 @@ func (r *Receiver) uncovered(ctx context.Context, e *outbox.Event) (rest quantit
 
 // cover returns the least that the invoice for an event's time can have of its meter.
 func (r *Receiver) cover(ctx context.Context, e *outbox.Event) (cover quantity.Quantity, err error) {
-	subscription, err := r.calendar.subscription(ctx, e)
+	subscription, err := r.calendar.subscription(ctx, e, time.Unix(e.Time, 0))
 	if err != nil {
 		return cover, err
 	}
@@ -62,6 +62,13 @@ func (r *Receiver) cover(ctx context.Context, e *outbox.Event) (cover quantity.Q
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
 		return a
 	}
 	return b

@@ -39,7 +39,7 @@ func (r *Receiver) refreshMapping(ctx context.Context) error {
 }
 
 func (r *Receiver) applyMapping(tx *outbox.Tx) error {
-	if err := errors.Join(tx.FixSettled(slices.Collect(maps.Keys(r.mapping.Settled))), r.applyEntries(tx)); err != nil {
+	if err := errors.Join(tx.FixSettled(slices.Collect(maps.Keys(r.mapping.Settled))), r.applyEntries(tx), tx.NoteTenants(r.mapping.Customers)); err != nil {
 		return err
 	}
 	mistakes := map[string]string{}
@@ -50,7 +50,7 @@ func (r *Receiver) applyMapping(tx *outbox.Tx) error {
 		mistakes["mapping"] = fmt.Sprintf("%v; the last mapping without a mistake stays in use", r.mapping.Err)
 		r.options.Log.Error("the changed mapping is refused", "error", r.mapping.Err)
 	}
-	return errors.Join(tx.Relist(badMapping, mistakes), r.unlistSettled(tx), r.rememberSettled(tx), tx.Wake())
+	return errors.Join(tx.Relist(badMapping, mistakes), r.listSkipped(tx), r.unlistSettled(tx), r.rememberSettled(tx), tx.Wake())
 }
 
 // applyEntries sets refusedEdit, or makes the present entries those of the state.

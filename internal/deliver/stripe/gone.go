@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -18,24 +19,25 @@ func (r *Receiver) Rewind(ctx context.Context) error {
 		if err := tx.Relist(rowGone, nil); err != nil {
 			return err
 		}
-		return tx.AwaitRows()
+		return errors.Join(tx.AwaitRows(), tx.AwaitSkipped())
 	})
 }
 
 // listGone lists the rows that the markers' windows had before the last Rewind, and have no longer.
+// It unlists those that had been skipped.
 func (r *Receiver) listGone(tx *outbox.Tx, markers []deliver.Marker) error {
 	const detail = "the bills no longer have this row, which was sent to Stripe: correct the difference in Stripe"
 	for _, marker := range markers {
 		if marker.Start.Std().Before(r.mapping.From) {
 			continue
 		}
-		if err := tx.ListAwaited(marker.Start, marker.End, rowGone, detail); err != nil {
+		if err := errors.Join(tx.ListAwaited(marker.Start, marker.End, rowGone, detail), tx.EndSkipped(marker.Start, marker.End)); err != nil {
 			return err
 		}
 	}
-	return r.unlistSettled(tx)
+	return errors.Join(r.listSkipped(tx), r.unlistSettled(tx))
 }
 
 func (r *Receiver) unlistSettled(tx *outbox.Tx) error {
-	return tx.Settle(slices.Collect(maps.Keys(r.mapping.Settled)), unproven)
+	return tx.Settle(slices.Collect(maps.Keys(r.mapping.Settled)), unproven, notSent)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -35,7 +34,7 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 	if time.Since(at) > oldestEvent {
 		return "Stripe takes no event that is over 35 days old", nil
 	}
-	subscription, err := r.calendar.subscription(ctx, e)
+	subscription, err := r.calendar.subscription(ctx, e, at)
 	switch {
 	case err != nil:
 		return "", err
@@ -92,7 +91,7 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 	at := time.Unix(e.Time, 0)
 	switch _, mayBeFree := trialIn(all, e.MeterID, account.Period{Start: at, End: at.Add(time.Second)}); {
 	case e.Carried:
-	case slices.ContainsFunc(all, func(s account.Subscription) bool { return s.MeterID == e.MeterID && s.Trial.Has(at) }):
+	case isFree(all, e.MeterID, at):
 		return errFree
 	case mayBeFree:
 		return holdf(tooLate, day, "%s, and the customer had a free trial that may cover this usage", late)
@@ -101,7 +100,7 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 	case !r.mapping.NextInvoice:
 		return holdf(tooLate, day, "%s", late)
 	}
-	switch subscription, err := r.calendar.subscription(ctx, e); {
+	switch subscription, err := r.calendar.subscription(ctx, e, time.Now()); {
 	case err != nil:
 		return err
 	case subscription == nil:

@@ -90,19 +90,25 @@ func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, perio
 		return "", false, err
 	}
 	subscriptions = slices.DeleteFunc(slices.Clone(subscriptions), func(s account.Subscription) bool { return s.MeterID != check.MeterID })
-	isFree := func(at time.Time) bool {
-		return slices.ContainsFunc(subscriptions, func(s account.Subscription) bool { return s.Trial.Has(at) })
-	}
+	isFree := func(at time.Time) bool { return isFree(subscriptions, check.MeterID, at) }
+	planned := *period
 	for _, s := range subscriptions {
 		if s.Anchor.After(period.Start) && s.Anchor.Before(period.End) { // the periods began anew, and the next has its own check
 			period.End = s.Anchor
+		}
+		isOwn := s.Current.Start.Equal(planned.Start) || s.Current.End.Equal(planned.End)
+		if s.Ended && isOwn && s.EndedAt.After(period.Start) && s.Pays(s.MeterID, s.EndedAt.Add(-time.Second)) {
+			period.End = earlier(period.End, s.EndedAt)
 		}
 	}
 	lines, err := r.account.Lines(ctx, check.Customer, check.MeterID, period.Start)
 	if err != nil {
 		return "", false, err
 	}
-	lines = slices.DeleteFunc(lines, func(l account.Line) bool { return !l.Period.Overlaps(*period) || isFree(l.Period.Start) })
+	lines = slices.DeleteFunc(lines, func(l account.Line) bool {
+		isOfTrial := slices.ContainsFunc(subscriptions, func(s account.Subscription) bool { return s.Trial == l.Period })
+		return !l.Period.Overlaps(*period) || isFree(l.Period.Start) || isOfTrial
+	})
 	var invoiced, step float64
 	var invoices []string
 	for _, line := range lines {
@@ -133,7 +139,7 @@ func (r *Receiver) sentIn(ctx context.Context, check outbox.Check, period accoun
 	}
 	known = later(known, r.lossEnd())
 	if from := nextMinute(period.Start); from.Before(known) && from.Before(period.End) {
-		summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, from, slices.MinFunc([]time.Time{known, nextMinute(period.End)}, time.Time.Compare))
+		summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, from, earlier(known, nextMinute(period.End)))
 		if err != nil {
 			return sent, err
 		}

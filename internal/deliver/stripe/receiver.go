@@ -54,6 +54,8 @@ const (
 	invoiceDiffers = "invoice_differs"
 	trialWindow    = "trial_window"
 	earlierTrial   = "earlier_trial"
+	notSent        = "not_sent"
+	skipped        = "skipped"
 	badMapping     = "bad_mapping"
 )
 

@@ -109,9 +109,7 @@ func (r *Receiver) lacking(ctx context.Context, doubt outbox.Doubt) (since time.
 // hadTrial reports whether any of a lane's usage from since until the loss may have been free.
 func (r *Receiver) hadTrial(ctx context.Context, lane outbox.Lane, since time.Time) (bool, error) {
 	all, err := r.account.Subscriptions(ctx, lane.Customer)
-	return slices.ContainsFunc(all[lane.Customer], func(s account.Subscription) bool {
-		return s.FreeDuring(r.meters[lane.EventName].ID, account.Period{Start: since, End: r.lossEnd()})
-	}), err
+	return mayBeFreeIn(all[lane.Customer], r.meters[lane.EventName].ID, account.Period{Start: since, End: r.lossEnd()}), err
 }
 
 // differenceEvent puts what Stripe lacks on the open invoice. A total has no dimensions.

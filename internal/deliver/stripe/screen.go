@@ -39,8 +39,10 @@ func (r *Receiver) screen(tx *outbox.Tx, events []outbox.Event) (left []outbox.E
 			err = errors.Join(tx.AddToDoubt(e.Lane, e.Tenant, e.Value, settled), tx.FixMeter(e.EventName, e.WindowEnd), tx.Remove(&e))
 		case dropped:
 			err = errors.Join(tx.FixMeter(e.EventName, e.WindowEnd), tx.Remove(&e))
-		case e.Tried == 0 && (e.WindowStart.Std().Before(r.mapping.From) || r.isFreeUsage(&e)):
+		case e.Tried == 0 && r.isFreeUsage(&e):
 			err = tx.Remove(&e)
+		case e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
+			err = tx.Skip(&e)
 		case e.Customer != earlier:
 			left, err = append(left, e), tx.Save(&e)
 		default:

@@ -51,6 +51,12 @@ func (s *story) beginPrices() {
 	s.fake.AddCustomer(other)
 }
 
+// addTrial gives cus_acme a second subscription, of the same meters or of another product, which ends with its trial. It makes nothing free.
+func (s *story) addTrial(random *rand.Rand) {
+	end := time.Now().Add(time.Duration(random.IntN(600)) * time.Hour)
+	s.fake.AddCustomer(paying(stripefake.Customer{Began: end, Ended: end, TrialFor: time.Duration(1+random.IntN(500)) * day, Unsubscribed: random.IntN(2) == 0}))
+}
+
 func (s *story) entries() string {
 	meters, unbilled := usualMapping[:strings.Index(usualMapping, "  - {event_name: tokens")], "unbilled:\n"
 	for i, e := range s.eras {

@@ -244,6 +244,9 @@ func testStories(t *testing.T, losesWitness bool) {
 				s := &story{rig: r, random: rand.New(rand.NewPCG(seed, 0)), nextInvoice: seed%2 == 0, used: map[string]int64{}}
 				s.edits = rand.New(rand.NewPCG(seed, 1))
 				s.losesState, s.losesWitness = losesState, losesWitness
+				if seed%5 < 2 {
+					s.addTrial(rand.New(rand.NewPCG(seed, 2)))
+				}
 				s.run()
 				for customer := range storyCustomers {
 					s.check(customer, "h100_hours", hourUS, hourUS/1_000_000)

@@ -15,7 +15,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
 )
 
-// A window that overlaps a free trial is free, whichever row has its usage.
+// A window that overlaps a free trial is free, whichever row has its usage. But a meter counts by customer,
+// so a trial makes nothing free while another subscription pays for the meter.
 
 // trialWindowLife is how long the window in which a trial begins or ends stays listed.
 const trialWindowLife = 7 * day
@@ -78,21 +79,21 @@ func (r *Receiver) readTrials(ctx context.Context, conversions []conversion) err
 	})
 }
 
-// trialCaseOf refuses the row, and reports false, for an adjustment of which it cannot be known yet whether it is free.
+// trialCaseOf refuses the row, and reports false, for an amount of which it cannot be known yet whether it is free.
 func (r *Receiver) trialCaseOf(c *conversion, a amount, meter *mapping.Meter) (trial trialCase, known bool) {
 	meterID, own := r.meters[meter.EventName].ID, account.Period{Start: c.row.Start.Std(), End: c.row.End.Std()}
 	_, ownFree := trialIn(c.reading.all, meterID, own)
 	_, free := trialIn(c.reading.all, meterID, account.Period{Start: a.start, End: a.start.Add(own.End.Sub(own.Start))})
 	subscribed := slices.ContainsFunc(c.reading.all, func(s account.Subscription) bool { return s.MeterID == meterID })
 	switch {
-	case free && !a.adjusts():
+	case free && !a.adjusts() && subscribed:
 		return inTrial, true
-	case !a.adjusts(), r.options.DryRun != nil:
+	case !free && !a.adjusts(), r.options.DryRun != nil:
 	case c.reading.err != nil:
 		c.refuse(rejected, c.reading.err.Error())
 		return noTrial, false
 	case !subscribed:
-		c.refuse(noSubscription, fmt.Sprintf("an adjustment of %s for %s: %s", meter.EventName, c.customer, unsubscribed))
+		c.refuse(noSubscription, fmt.Sprintf("%s for %s: %s", meter.EventName, c.customer, unsubscribed))
 		return noTrial, false
 	case free:
 		return adjustsTrial, true
@@ -102,25 +103,54 @@ func (r *Receiver) trialCaseOf(c *conversion, a amount, meter *mapping.Meter) (t
 	return noTrial, true
 }
 
-// trialIn returns a free trial that overlaps a period, even that of a subscription which has since ended or paused.
-// A subscription that lacks the meter may be for another product, so its trial counts only if none with the meter ran at that time.
-func trialIn(all []account.Subscription, meterID string, p account.Period) (trial account.Period, found bool) {
-	subscribed := slices.ContainsFunc(all, func(s account.Subscription) bool { return s.Covers(meterID, p.End.Add(-time.Second)) })
+// anyOf reports whether a method of account.Subscription is true of any of a customer's.
+func anyOf(all []account.Subscription, is func(account.Subscription, string, time.Time) bool, meterID string, at time.Time) bool {
+	return slices.ContainsFunc(all, func(s account.Subscription) bool { return is(s, meterID, at) })
+}
+
+// isFree reports whether an event of some time is in a trial of its meter, and on no invoice that is paid.
+func isFree(all []account.Subscription, meterID string, at time.Time) bool {
+	onTrial := slices.ContainsFunc(all, func(s account.Subscription) bool { return s.MeterID == meterID && s.Trial.Has(at) })
+	return onTrial && !anyOf(all, account.Subscription.Pays, meterID, at)
+}
+
+// trialIn returns a trial that makes a window free, even that of a subscription which has since ended or paused. The window's events
+// are dated in the last second that it shares with the trial. A subscription that lacks the meter may be for another product,
+// so its trial counts only if none with the meter ran at the window's end.
+func trialIn(all []account.Subscription, meterID string, window account.Period) (trial account.Period, found bool) {
+	subscribed := anyOf(all, account.Subscription.Ran, meterID, window.End.Add(-time.Second))
 	for _, s := range all {
-		if s.Trial.Overlaps(p) && (s.MeterID == meterID || !subscribed) {
+		dated := earlier(window.End, s.Trial.End).Add(-time.Second)
+		if s.Trial.Overlaps(window) && (s.MeterID == meterID && isFree(all, meterID, dated) || s.MeterID != meterID && !subscribed) {
 			return s.Trial, true
 		}
 	}
 	return trial, false
 }
 
-// mayHideTrial reports whether a time precedes a subscription's latest trial, and so may be in one that Stripe no longer shows.
+// mayHideTrial reports whether a time that trialIn takes for paid may have been free. Stripe shows only a subscription's
+// latest trial, and only its present prices.
 func mayHideTrial(all []account.Subscription, meterID string, at time.Time) bool {
-	return slices.ContainsFunc(all, func(s account.Subscription) bool { return s.MeterID == meterID && s.BeforeTrial.Has(at) })
+	doubtful := func(s account.Subscription) bool {
+		return s.MeterID == meterID && (s.BeforeTrial.Has(at) || s.Trial.Has(at))
+	}
+	return slices.ContainsFunc(all, doubtful) && !anyOf(all, account.Subscription.SurelyPays, meterID, at)
 }
 
-// errEarlierTrial holds an event of such a time that would go on a later invoice.
-var errEarlierTrial = holdf(earlierTrial, day, "this is for a time before the subscription's latest free trial, and Stripe shows no earlier one. "+
+// mayBeFreeIn reports whether a trial may have made a meter's usage free at any time in a period.
+func mayBeFreeIn(all []account.Subscription, meterID string, p account.Period) bool {
+	return slices.ContainsFunc(all, func(s account.Subscription) bool {
+		first, last := later(p.Start, s.Trial.Start), earlier(p.End, s.Trial.End).Add(-time.Second)
+		paysThroughout := func(other account.Subscription) bool {
+			return other.SurelyPays(meterID, first) && other.SurelyPays(meterID, last)
+		}
+		return (s.Idle || s.MeterID == meterID) && s.Trial.Overlaps(p) && !slices.ContainsFunc(all, paysThroughout)
+	})
+}
+
+// errEarlierTrial holds an event of a time that mayHideTrial doubts, if it would go on a later invoice.
+var errEarlierTrial = holdf(earlierTrial, day, "Stripe does not show whether this time was free: it precedes the subscription's latest free trial, "+
+	"or is in a trial beside a subscription whose price has changed since. "+
 	"If that time was free, settle this. If it was not, and the value is right, put its id under `send_as_listed`")
 
 // dateInTrial keeps the whole of an event free if a trial begins or ends within its window, and lists that window.

@@ -37,17 +37,27 @@ func (f *Fake) describeInvoice(r *http.Request) reply {
 
 // listInvoices answers with an invoice for each of a customer's periods that has ended. Each has a line for every meter.
 func (f *Fake) listInvoices(r *http.Request) reply {
-	c := f.customers[r.Form.Get("customer")]
-	var starts []time.Time
-	if c != nil && !c.Unsubscribed && c.Status == "" {
+	type bill struct {
+		*Customer
+		start time.Time
+	}
+	var all []bill
+	latest := f.customers[r.Form.Get("customer")]
+	for c := latest; c != nil; c = c.Earlier {
+		if c.Unsubscribed || c.Status != "" || c != latest && !c.Invoiced {
+			continue
+		}
 		first := later(c.Began.Add(-c.ShortFirst), unixField(r.Form, "created[gte]").Add(-time.Second))
 		for start := c.period(first); start.Before(c.periodEnd(start)) && c.periodEnd(start).Before(time.Now()); start = start.AddDate(0, 1, 0) {
-			starts = append(starts, start)
+			if !c.NoLastInvoice || !c.periodEnd(start).Equal(c.Ended) {
+				all = append(all, bill{c, start})
+			}
 		}
 	}
-	slices.Reverse(starts)
-	id := func(start time.Time) string { return fmt.Sprint("in_", c.ID, "_", start.Unix()) }
-	return page(r, starts, id, func(start time.Time) object {
+	slices.Reverse(all)
+	id := func(b bill) string { return fmt.Sprint("in_", b.ID, "_", b.start.Unix()) }
+	return page(r, all, id, func(b bill) object {
+		c, start := b.Customer, b.start
 		period := object{"start": later(start, c.Began.Add(-c.ShortFirst)).Unix(), "end": c.periodEnd(start).Unix()}
 		var lines []object
 		for _, m := range f.meters {

@@ -15,18 +15,20 @@ type Customer struct {
 	// Added has, by event name, when a meter's price was added to the running subscription. Earlier usage is on no invoice.
 	Added map[string]time.Time
 	// Swapped is like Added, for a price that was put on an item which the subscription already had.
-	Swapped      map[string]time.Time
-	OldPrices    bool          // those prices were made long before they were put on their items
-	Status       string        // if it is incomplete or incomplete_expired, in which the subscription makes no invoices
-	TestClock    bool          // only a listing for this customer has the subscription
-	Unsubscribed bool          // the customer's subscription has no metered price
-	PausedFor    time.Duration // until Began, the subscription existed and made no invoices
-	ShortFirst   time.Duration // until Began, the subscription had a first period of this length
-	TrialFor     time.Duration // until Began, usage was free
-	BeforeTrial  time.Duration // the subscription ran for this long before that trial, perhaps with another
-	Paused       bool          // the subscription makes no invoices now
-	Earlier      *Customer     // describes another subscription of the customer's, which is only listed
-	Unreadable   bool          // each read that concerns the customer gets a server error
+	Swapped       map[string]time.Time
+	OldPrices     bool          // those prices were made long before they were put on their items
+	Status        string        // if it is incomplete or incomplete_expired, in which the subscription makes no invoices
+	TestClock     bool          // only a listing for this customer has the subscription
+	Unsubscribed  bool          // the customer's subscription has no metered price
+	PausedFor     time.Duration // until Began, the subscription existed and made no invoices
+	ShortFirst    time.Duration // until Began, the subscription had a first period of this length
+	TrialFor      time.Duration // until Began, usage was free
+	BeforeTrial   time.Duration // the subscription ran for this long before that trial, perhaps with another
+	Paused        bool          // the subscription makes no invoices now
+	Earlier       *Customer     // describes another subscription of the customer's, which is only listed
+	Invoiced      bool          // for such a one: its invoices are listed too
+	NoLastInvoice bool          // none is listed for the period in which it ended
+	Unreadable    bool          // each read that concerns the customer gets a server error
 }
 
 // AddCustomer creates a customer, or replaces the one with the same id.

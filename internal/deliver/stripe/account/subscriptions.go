@@ -25,7 +25,8 @@ func (p Period) Overlaps(other Period) bool {
 type Subscription struct {
 	Idle              bool
 	MeterID           string
-	Began             time.Time // earlier usage is on no invoice
+	Started           time.Time // the subscription's start. Stripe does not show whether it had the meter from then until Began.
+	Began             time.Time // of the item's present price; earlier usage that is sent now is on no invoice
 	Repriced          time.Time // when any metered price of the subscription last began, if that was after the subscription did
 	Ended             bool
 	EndedAt           time.Time // if Ended
@@ -36,14 +37,19 @@ type Subscription struct {
 	LatestInvoice     string    // an id, or ""
 }
 
-// FreeDuring reports whether the subscription's trial may have made a meter's usage free, at any time in a period.
-func (s Subscription) FreeDuring(meterID string, p Period) bool {
-	return (s.Idle || s.MeterID == meterID) && s.Trial.Overlaps(p)
+// Ran reports whether the subscription was running at a time, and now has a price for a meter.
+func (s Subscription) Ran(meterID string, at time.Time) bool {
+	return !s.Idle && s.MeterID == meterID && !at.Before(s.Started) && (!s.Ended || at.Before(s.EndedAt))
 }
 
-// Covers reports whether the subscription was running at a time, with a price for a meter.
-func (s Subscription) Covers(meterID string, at time.Time) bool {
-	return !s.Idle && s.MeterID == meterID && !at.Before(s.Began) && (!s.Ended || at.Before(s.EndedAt))
+// Pays reports whether the subscription ran at a time, and was not in its trial.
+func (s Subscription) Pays(meterID string, at time.Time) bool {
+	return s.Ran(meterID, at) && !s.Trial.Has(at)
+}
+
+// SurelyPays is Pays for a time at which the subscription had its present price, and can have had no other trial.
+func (s Subscription) SurelyPays(meterID string, at time.Time) bool {
+	return s.Pays(meterID, at) && !at.Before(s.Began) && !s.BeforeTrial.Has(at)
 }
 
 // Subscriptions returns one customer's subscriptions to meters, under the customer's id.
@@ -130,8 +136,8 @@ func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 		}
 		start := utc(item.CurrentPeriodStart)
 		all = append(all, Subscription{
-			MeterID: item.Price.Recurring.Meter,
-			Began:   began(s, item), Ended: s.EndedAt != 0, EndedAt: utc(s.EndedAt),
+			MeterID: item.Price.Recurring.Meter, Started: utc(s.StartDate),
+			Began: began(s, item), Ended: s.EndedAt != 0, EndedAt: utc(s.EndedAt),
 			Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
 			Anchor:   utc(s.BillingCycleAnchor),
 			Current:  Period{start, utc(item.CurrentPeriodEnd)},

@@ -17,11 +17,13 @@ func (t *Tx) ListAwaited(start, end event.Time, kind, detail string) error {
 	return t.exec(list, kind, int64(start), detail, end.Std().Unix())
 }
 
-// Settle drops what is listed under any of the ids, if starting over listed it or it has the given kind.
-func (t *Tx) Settle(ids []string, kind string) error {
+// Settle drops what is listed under any of the ids, if starting over listed it or it has one of the given kinds.
+func (t *Tx) Settle(ids []string, kinds ...string) error {
 	for _, id := range ids {
-		if err := t.Unlist(kind, id); err != nil {
-			return err
+		for _, kind := range kinds {
+			if err := t.Unlist(kind, id); err != nil {
+				return err
+			}
 		}
 	}
 	_, err := state.Settle(t.ctx, t.tx, ids)

@@ -41,6 +41,8 @@ const schema = `
 	CREATE TABLE IF NOT EXISTS stripe_open_rows (id TEXT PRIMARY KEY, window_start INTEGER NOT NULL, window_end INTEGER NOT NULL,
 		tenant TEXT NOT NULL, awaits TEXT NOT NULL, notes TEXT NOT NULL, content BLOB NOT NULL);
 	CREATE INDEX IF NOT EXISTS stripe_open_rows_awaiting ON stripe_open_rows (awaits, window_start);
+	CREATE TABLE IF NOT EXISTS stripe_tenants (tenant TEXT PRIMARY KEY, billed INTEGER NOT NULL, changed_through INTEGER NOT NULL) WITHOUT ROWID;
+	CREATE TABLE IF NOT EXISTS stripe_skipped (window_start INTEGER PRIMARY KEY, fate INTEGER NOT NULL);
 	CREATE TABLE IF NOT EXISTS stripe_combinations (scope TEXT, hour INTEGER, dimensions TEXT, ordinal INTEGER NOT NULL,
 		PRIMARY KEY (scope, hour, dimensions), UNIQUE (scope, hour, ordinal)) WITHOUT ROWID`
 
