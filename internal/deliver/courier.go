@@ -39,6 +39,8 @@ type Courier struct {
 	IDPrefix string
 	// StartedAt is when this process began. Its state has not been replaced since then.
 	StartedAt event.Time
+	// OnWaiting, if set, is told when the first window of a page was closed, before the page is sent. It is not called for a delivery's first window.
+	OnWaiting func(closedAt event.Time)
 
 	billsPrefix      string // the source's own prefix of ids
 	prefixChecked    bool   // that is the state's
@@ -94,6 +96,9 @@ func (c *Courier) step(ctx context.Context, outcome *Outcome) error {
 	if err := c.noteSetbacks(ctx, page.Setbacks); err != nil {
 		return err
 	}
+	if c.OnWaiting != nil && c.place.Through != event.Unset && !page.Empty() {
+		c.OnWaiting(firstClose(page))
+	}
 	if !page.Empty() || page.More {
 		if err := c.sendPage(ctx, page, outcome); err != nil {
 			return err
@@ -112,6 +117,14 @@ func (c *Courier) step(ctx context.Context, outcome *Outcome) error {
 	return c.reofferSome(ctx, outcome)
 }
 
+// firstClose goes by the end of a window that has more rows than the page.
+func firstClose(page *bills.Page) event.Time {
+	if len(page.Windows) > 0 {
+		return page.Windows[0].ClosedAt
+	}
+	return page.Rows[0].End
+}
+
 func (c *Courier) nextPage(ctx context.Context) (*bills.Page, error) {
 	switch {
 	case c.unconfirmed != nil:
@@ -128,6 +141,9 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 	page, err := c.Source.Wait(ctx, cursor, limit, wait)
 	switch {
 	case errors.Is(err, bills.ErrDiverged):
+		if err := c.checkFirstPage(ctx); err != nil { // starting over is no remedy for another database
+			return nil, err
+		}
 		return nil, Halt(fmt.Errorf("cursor_diverged: %w (to send every row again, run once with --start-over)", err))
 	case errors.Is(err, bills.ErrBadCursor):
 		return nil, Halt(fmt.Errorf("the saved place cannot be used: %w", err))

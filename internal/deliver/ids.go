@@ -12,13 +12,17 @@ import (
 // Two billing databases of the same cells, or of cells that release 0.5.0 billed, give a tenant's row of one window the
 // same id. A receiver that gets both drops one, unless Courier.IDPrefix keeps them apart.
 
-// checkBillsPrefix refuses a database whose ids begin otherwise than those which the state has sent.
+// checkBillsPrefix refuses a database whose ids begin otherwise than those which the state or the receiver's place has seen.
 func (c *Courier) checkBillsPrefix(ctx context.Context, page *bills.Page) error {
 	if c.prefixChecked && page.IDPrefix == c.billsPrefix {
 		return nil
 	}
 	if c.billsPrefix, c.prefixChecked = page.IDPrefix, false; page.Empty() { // a new database may have yet to learn its prefix
 		return nil
+	}
+	if used := c.place.BillsPrefix; used != nil && *used != page.IDPrefix {
+		return Halt(fmt.Errorf("this delivery has sent ids that begin with %q, and this billing database's begin with %q: it needs its own --state, and for Kafka its own "+
+			"topic and transactional-id. If any of its usage has been sent before, the receiver would charge that again", *used, page.IDPrefix))
 	}
 	used, err := c.State.PinBillsPrefix(ctx, page.IDPrefix)
 	if err == nil && used != page.IDPrefix {
@@ -27,6 +31,15 @@ func (c *Courier) checkBillsPrefix(ctx context.Context, page *bills.Page) error 
 	}
 	c.prefixChecked = err == nil
 	return err
+}
+
+// checkFirstPage is checkBillsPrefix for a courier that cannot go on from its place.
+func (c *Courier) checkFirstPage(ctx context.Context) error {
+	page, err := c.Source.Wait(ctx, "", 1, 0)
+	if err != nil {
+		return fmt.Errorf("reading the bills: %w", err)
+	}
+	return c.checkBillsPrefix(ctx, page)
 }
 
 // checkPrefix refuses to change the prefix once a receiver may hold ids, since it would take a repeat for a new row.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/envelope"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -134,5 +135,19 @@ func TestAStateSendsNothingOfADatabaseWhoseIdsBeginOtherwise(t *testing.T) {
 	w.setIDPrefix("second00-")
 	if err := w.settle(w.startingOver(store)); !strings.Contains(fmt.Sprint(err), "needs its own --state") || len(w.charged) != rowsOfBoth/2 {
 		t.Errorf("%d rows are charged, with %v", len(w.charged), err)
+	}
+}
+
+func TestBug5006ATopicGetsNothingOfADatabaseWhoseIdsBeginOtherwise(t *testing.T) {
+	w := plainWorld(t, true)
+	testkit.Check(t, w.settle(w.newCourier(w.newState())))
+	place := w.place
+	w.setIDPrefix("second00-")
+	w.life++
+	for _, courier := range []*deliver.Courier{w.newCourier(w.newState()), w.startingOver(w.newState())} {
+		err := w.settle(courier)
+		if said := fmt.Sprint(err); !strings.Contains(said, "its own topic") || strings.Contains(said, "--start-over") || len(w.charged) != rowsOfBoth/2 || w.place != place {
+			t.Errorf("%d rows are charged, and the place is %s, with %v", len(w.charged), w.place, err)
+		}
 	}
 }

@@ -27,6 +27,8 @@ type place struct {
 	// Incomplete is the start of the last window before Through whose final marker the state has yet to send, if there is one.
 	Incomplete event.Time `json:"incomplete,omitzero"`
 	IDPrefix   string     `json:"id_prefix,omitempty"`
+	// BillsPrefix is the billing database's own prefix of ids, once any has been sent.
+	BillsPrefix *string `json:"bills_prefix,omitempty"`
 	// Claim marks a new delivery that has sent nothing, and must still look for others that use its ids.
 	Claim bool `json:"claim,omitempty"`
 	// Destination is what Replaceable.Destination gave.
@@ -38,7 +40,10 @@ func (p place) reach() event.Time { return max(p.Through, p.Reach) }
 // complete fills in what a place says of the state, as that will be once it has saved the progress.
 func (c *Courier) complete(ctx context.Context, p place, progress state.Progress) (place, error) {
 	p.RefusedIn, p.RefusedThrough, p.Incomplete, p.IDPrefix = "", 0, 0, c.IDPrefix
-	p.Destination = c.destination()
+	p.Destination, p.BillsPrefix = c.destination(), c.place.BillsPrefix
+	if c.prefixChecked {
+		p.BillsPrefix = new(c.billsPrefix)
+	}
 	incomplete, err := c.State.Incomplete(ctx)
 	if err != nil {
 		return p, err
@@ -230,5 +235,5 @@ func (c *Courier) moveTo(saved place) {
 	if saved.Cursor != c.place.Cursor {
 		c.unconfirmed = nil
 	}
-	c.place = saved
+	c.place, c.prefixChecked = saved, false
 }

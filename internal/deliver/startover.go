@@ -35,6 +35,10 @@ func (c *Courier) startOver(ctx context.Context) error {
 		if err := c.notePlace(ctx, saved); err != nil {
 			return err
 		}
+		c.place.BillsPrefix, c.prefixChecked = saved.BillsPrefix, false
+	}
+	if err := c.checkFirstPage(ctx); err != nil {
+		return err
 	}
 	if _, err := c.Receiver.SendRows(ctx, nil); err != nil {
 		return err

@@ -29,16 +29,19 @@ type Service struct {
 	log      *slog.Logger
 	unproven bool // is true of the last window that was delivered
 	metrics  *metrics
+	lag      *lag
 
-	mu       sync.Mutex
-	failure  error     // of the last step
-	caughtUp time.Time // when the database last had nothing more to send; at first, when the service began
+	mu      sync.Mutex
+	failure error // of the last step
 }
 
 // New registers the metrics of a delivery.
 func New(courier *deliver.Courier, log *slog.Logger, registry prometheus.Registerer) *Service {
-	s := &Service{courier: courier, log: log, failure: errors.New("starting"), caughtUp: time.Now()}
-	s.metrics = newMetrics(registry, s.secondsBehind)
+	s := &Service{courier: courier, log: log, failure: errors.New("starting"), lag: newLag(courier.State)}
+	s.metrics = newMetrics(registry, s.lag.seconds)
+	if courier.Volatile {
+		courier.OnWaiting = s.lag.noteWaiting
+	}
 	return s
 }
 
@@ -47,12 +50,6 @@ func (s *Service) Ready() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.failure
-}
-
-func (s *Service) secondsBehind() float64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Since(s.caughtUp).Seconds()
 }
 
 // Run delivers until ctx ends, and then returns nil. It tries again after any failure but a deliver.HaltError, which it returns.
@@ -115,6 +112,10 @@ var errBehind = errors.New("the billing database is behind what has been deliver
 
 // step lets the courier and then the receiver do some work, and records how that went.
 func (s *Service) step(ctx context.Context) (deliver.Outcome, error) {
+	if err := s.lag.load(ctx); err != nil {
+		s.setHealth(deliver.Outcome{}, err)
+		return deliver.Outcome{}, err
+	}
 	outcome, err := s.courier.Step(ctx)
 	_, halted := errors.AsType[*deliver.HaltError](err)
 	if tender, ok := s.courier.Receiver.(deliver.Tender); ok && !halted {
@@ -125,6 +126,9 @@ func (s *Service) step(ctx context.Context) (deliver.Outcome, error) {
 		first := outcome.Refusals[0]
 		s.log.Warn("the receiver refused rows, which are kept; `plimsoll deliver list` shows them",
 			"rows", len(outcome.Refusals), "first", first.ID, "code", first.Code, "detail", first.Detail)
+	}
+	if outcome.CaughtUp && err == nil {
+		err = s.lag.noteCaughtUp(ctx)
 	}
 	s.logProof(outcome.Window)
 	s.setHealth(outcome, err)
@@ -147,9 +151,6 @@ func (s *Service) logProof(w *bills.Window) {
 func (s *Service) setHealth(outcome deliver.Outcome, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if outcome.CaughtUp && err == nil {
-		s.caughtUp = time.Now()
-	}
 	switch {
 	case err != nil:
 	case outcome.Behind:

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/sample"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -88,6 +89,52 @@ func TestALongRetryAfterIsObeyed(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if after := service.Ready(); before == nil || after != nil {
 			t.Errorf("Ready gives %v before the hour, and %v after it", before, after)
+		}
+	})
+}
+
+func TestBug5068ARestartKeepsTheLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := testkit.Must(state.InMemory(t.Context(), "test"))
+		defer store.Close()
+		lagAfter := func(runFor, pause time.Duration) time.Duration {
+			courier := &deliver.Courier{Source: oneRow{}, Receiver: &moody{pause: pause}, State: store}
+			service := New(courier, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+			defer testkit.Background(t, service.Run)()
+			time.Sleep(runFor)
+			return time.Duration(service.lag.seconds()) * time.Second
+		}
+		if first, second := lagAfter(10*time.Minute, time.Hour), lagAfter(10*time.Minute, time.Hour); first != 10*time.Minute || second != 20*time.Minute {
+			t.Errorf("the lag is %v, and after a restart %v", first, second)
+		}
+		if caughtUp, restarted := lagAfter(10*time.Minute, 0), lagAfter(time.Millisecond, time.Hour); max(caughtUp, restarted) > saveLagEvery+time.Second {
+			t.Errorf("once the row is delivered, the lag is %v, and after a restart %v", caughtUp, restarted)
+		}
+	})
+}
+
+// keptPlace has delivered one window, and takes no more.
+type keptPlace struct{ moody }
+
+func (*keptPlace) Resume(context.Context) (string, error) {
+	return `{"cursor":"first","through":"1999-12-31T22:00:00Z"}`, nil
+}
+
+type secondWindow struct{ closedAt time.Time }
+
+func (s secondWindow) Wait(context.Context, bills.Cursor, int, time.Duration) (*bills.Page, error) {
+	return &bills.Page{Windows: []bills.Window{{ClosedAt: event.TimeOf(s.closedAt)}}, Cursor: "second"}, nil
+}
+
+func TestBug5068WithNoStateTheLagIsThatOfTheFirstWindowThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := testkit.Must(state.InMemory(t.Context(), "test"))
+		defer store.Close()
+		courier := &deliver.Courier{Source: secondWindow{time.Now().Add(-time.Hour)}, Receiver: &keptPlace{moody{pause: time.Hour}}, State: store, Volatile: true}
+		service := New(courier, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+		defer testkit.Background(t, service.Run)()
+		if time.Sleep(time.Minute); service.lag.seconds() != 3660 {
+			t.Errorf("the lag is %v s", service.lag.seconds())
 		}
 	})
 }

@@ -83,6 +83,22 @@ func (s *Store) PinBillsPrefix(ctx context.Context, prefix string) (pinned strin
 	return pinned, err
 }
 
+// CaughtUp returns the time that NoteCaughtUp was last given, or Unset.
+func (s *Store) CaughtUp(ctx context.Context) (at event.Time, err error) {
+	// Release 0.6 ignores this table, so it needs no new format.
+	if _, err := s.db.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS caught_up (one INTEGER PRIMARY KEY, at INTEGER NOT NULL)"); err != nil {
+		return at, err
+	}
+	err = s.db.QueryRowContext(ctx, "SELECT coalesce(max(at), 0) FROM caught_up").Scan(&at)
+	return at, err
+}
+
+// NoteCaughtUp saves a time at which there was nothing more to deliver. It must follow CaughtUp.
+func (s *Store) NoteCaughtUp(ctx context.Context, at event.Time) error {
+	_, err := s.db.ExecContext(ctx, "INSERT OR REPLACE INTO caught_up VALUES (1, ?)", int64(at))
+	return err
+}
+
 // Setbacks returns the highest Through that was ever saved, and the time that NoteSetback was last given.
 func (s *Store) Setbacks(ctx context.Context) (furthest, noted event.Time, err error) {
 	err = s.db.QueryRowContext(ctx, "SELECT furthest, last_setback FROM delivery").Scan(&furthest, &noted)
