@@ -10,7 +10,7 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 
-from plimsoll import Error, tls_context
+from plimsoll import Cell, Error, tls_context
 from plimsoll.transport import call
 
 
@@ -70,6 +70,12 @@ class RevokedTest(unittest.TestCase):
             with self.assertLogs("plimsoll"):
                 self.assert_refused(tls)
         self.assertEqual(self.requests, 1)
+
+    def test_bug_5053_a_certificate_of_another_cell_is_refused(self) -> None:
+        with self.assertRaisesRegex(Error, "certificate is for the cell test, and not tes"):
+            next(Cell([self.address], self.context(), patience=0, name="tes").pages())
+        self.assertEqual(self.requests, 0)
+        call(self.address, self.context(), "GET", "/", cell="test")
 
     def test_a_directory_may_have_cert_managers_names(self) -> None:
         for usual, other in ("ca.pem", "ca.crt"), ("cert.pem", "tls.crt"), ("key.pem", "tls.key"):

@@ -31,6 +31,12 @@ class TransportTest(unittest.TestCase):
                 with mock.patch(f"plimsoll.{module}.call", call), mock.patch("time.monotonic", return_value=1) as clock:
                     self.assertEqual([self.code_of(read), self.code_of(read)], want, (module, patience))
 
+    def test_bug_5064_a_page_of_bills_has_the_setbacks(self) -> None:
+        setback = {"through": "2027-01-01T01:00:00Z", "heard_at": "2027-01-01T01:00:01Z", "noticed_at": "2027-01-01T02:00:00Z"}
+        reply = {"rows": [], "windows": [], "cursor": "c", "more": False, "behind": False, "setbacks": [setback]}
+        with mock.patch("plimsoll.biller.call", return_value=(reply, None)):
+            self.assertEqual(Biller(["biller:1"]).bills_page().setbacks, [setback])
+
     def test_bug_2453_a_refusal_that_cuts_the_body_short_is_reported(self) -> None:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:

@@ -80,6 +80,7 @@ type streamPrinter struct {
 	tenant   string        // if set, other tenants' rows are left out
 	cursor   bills.Cursor
 	lastNote string
+	noticed  event.Time // of the last setback that the user has been told of
 }
 
 // follow outlasts a database that fails, but not a refusal of the cursor.
@@ -116,8 +117,24 @@ func (p *streamPrinter) note(text string) {
 	p.lastNote = text
 }
 
+// noteSetbacks tells of each once, and before any row that it may concern.
+func (p *streamPrinter) noteSetbacks(setbacks []bills.Setback) {
+	for _, s := range setbacks {
+		if s.NoticedAt <= p.noticed {
+			continue
+		}
+		verb := "lost"
+		if p.noticed = s.NoticedAt; s.Unproven {
+			verb = "may have lost"
+		}
+		fmt.Fprintf(p.console.Err, "plimsoll: a setback was noticed at %v: the database %s closed windows up to %v. "+
+			"If your cursor was restored too, you may have charged them already\n", s.NoticedAt, verb, s.Through)
+	}
+}
+
 // print prints nothing for an empty page. The cursor comes last, so output that is cut short has no cursor too late.
 func (p *streamPrinter) print(page *bills.Page) error {
+	p.noteSetbacks(page.Setbacks)
 	if page.Behind {
 		p.note("no rows yet: the database is behind the cursor, as after a failover, and has yet to close the lost windows again")
 		return nil
@@ -140,7 +157,14 @@ func (p *streamPrinter) print(page *bills.Page) error {
 		}
 		p.record("window", text)
 	}
-	fmt.Fprintf(p.out, `{"type":"cursor","cursor":%q}`+"\n", page.Cursor)
+	text, err := json.Marshal(struct {
+		Cursor   bills.Cursor    `json:"cursor"`
+		Setbacks []bills.Setback `json:"setbacks,omitempty"`
+	}{page.Cursor, page.Setbacks})
+	if err != nil {
+		return err
+	}
+	p.record("cursor", text)
 	return p.out.Flush()
 }
 

@@ -92,3 +92,19 @@ func TestBillsFollowOutlastsAMissingDatabaseButNotAnotherOne(t *testing.T) {
 		t.Errorf("the exit status is %d", got)
 	}
 }
+
+func TestBug5064AFollowerIsToldOfEachSetbackOnce(t *testing.T) {
+	var out, errs strings.Builder
+	p := &streamPrinter{console: &console{Err: &errs}, out: bufio.NewWriter(&out)}
+	page := &bills.Page{Behind: true, Setbacks: []bills.Setback{{Through: hourOf(2), HeardAt: hourOf(2), NoticedAt: hourOf(3)}}}
+	testkit.Check(t, p.print(page))
+	told := errs.String()
+	page.Behind, page.Windows = false, []bills.Window{{Start: hourOf(1), End: hourOf(2)}}
+	testkit.Check(t, p.print(page))
+	if !strings.Contains(told, "setback was noticed at "+hourOf(3).String()) || strings.Count(errs.String(), "setback") != 1 {
+		t.Errorf("it says %q", errs.String())
+	}
+	if !strings.Contains(out.String(), `{"type":"cursor","cursor":"","setbacks":[{"through":"`+hourOf(2).String()) {
+		t.Errorf("it prints %s", out.String())
+	}
+}

@@ -4,7 +4,7 @@ import ssl
 import time
 import urllib.parse
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NotRequired, TypedDict
 
 from .transport import RETRY_PAUSE, Error, Rotation, call
@@ -45,6 +45,10 @@ class BillWindow(TypedDict):
     closed_at: str
 
 
+# The database was found to lack windows that it had closed, as after a restore. See docs/reference/bills.md.
+Setback = TypedDict("Setback", {"from": NotRequired[str], "through": str, "heard_at": str, "noticed_at": str, "unproven": NotRequired[bool]})
+
+
 @dataclass(frozen=True)
 class BillsPage:
     """Rows, and then the windows whose rows have all come. Charge each row's "id" once, and save the cursor."""
@@ -54,6 +58,8 @@ class BillsPage:
     cursor: str
     more: bool  # the next page is ready
     behind: bool  # the page is empty, since the database has yet to close again what the caller already has
+    # Every setback so far. If the cursor was restored with the database, the caller may have charged those windows already.
+    setbacks: list[Setback] = field(default_factory=list)
 
 
 def _make_exact(amounts: dict[str, Any]) -> None:
@@ -103,7 +109,7 @@ class Biller:
             window.setdefault("complete_through", window["window_end"])  # a biller of release 0.5 always waits for every host
             for host in window.setdefault("passed", []):
                 host["landed_seq"] = int(host["landed_seq"])
-        return BillsPage(reply["rows"], reply["windows"], reply["cursor"], reply["more"], reply["behind"])
+        return BillsPage(reply["rows"], reply["windows"], reply["cursor"], reply["more"], reply["behind"], reply.get("setbacks", []))
 
     def bills(self, cursor: str | None = None) -> Iterator[BillsPage]:
         """Follows the bills for ever, and yields each page that is not empty."""

@@ -110,11 +110,11 @@ class Cell:
 
     def _ask(self, replica: str, path: str) -> Any:
         self._id = self._id or self._identify(replica)
-        return call(replica, self._tls, "GET", path, None, {"Accept-Encoding": "gzip", "Plimsoll-Cell": self._id}, _ANSWER_SECONDS)[0]
+        return call(replica, self._tls, "GET", path, None, {"Accept-Encoding": "gzip", "Plimsoll-Cell": self._id}, _ANSWER_SECONDS, self._name)[0]
 
     def _identify(self, replica: str) -> str:
         """Returns the id of a replica's cell if that is the one to read, and otherwise raises Error."""
-        status, headers = call(replica, self._tls, "GET", "/v1/status", timeout=_ANSWER_SECONDS)
+        status, headers = call(replica, self._tls, "GET", "/v1/status", timeout=_ANSWER_SECONDS, cell=self._name)
         cell = headers.get("Plimsoll-Cell", "0")
         if cell == "0":
             raise Error("unavailable", f"{replica} belongs to no cell")

@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary
 from .revoked import Revocations
 
 RETRY_PAUSE = 0.1  # seconds
+_CELL_URI = "plimsoll://cell/"  # and the cell's name, in a replica's certificate
 
 _revocations: WeakKeyDictionary[ssl.SSLContext, Revocations] = WeakKeyDictionary()
 
@@ -74,6 +75,14 @@ def _peer_chain(sock: socket.socket) -> list[bytes]:
     return [ssl.PEM_cert_to_DER_cert(cert.public_bytes()) for cert in vars(sock)["_sslobj"].get_unverified_chain()]
 
 
+def _check_cell(sock: socket.socket, wanted: str) -> None:
+    """Refuses a server whose certificate names another cell."""
+    certificate: dict[str, Any] = sock.getpeercert() or {} if isinstance(sock, ssl.SSLSocket) else {}
+    for kind, uri in certificate.get("subjectAltName", ()):
+        if kind == "URI" and uri.startswith(_CELL_URI) and uri != _CELL_URI + wanted:
+            raise ssl.SSLCertVerificationError(f"its certificate is for the cell {uri.removeprefix(_CELL_URI)}, and not {wanted}")
+
+
 class _UnixConnection(http.client.HTTPConnection):
     def __init__(self, path: str, timeout: float) -> None:
         super().__init__("localhost", timeout=timeout)
@@ -95,13 +104,15 @@ def _connection(address: str, tls: ssl.SSLContext | None, timeout: float) -> htt
 
 def call(
     address: str, tls: ssl.SSLContext | None, method: str, path: str, body: object = None,
-    headers: dict[str, str] | None = None, timeout: float = 10,
+    headers: dict[str, str] | None = None, timeout: float = 10, cell: str = "",
 ) -> tuple[Any, http.client.HTTPMessage]:
-    """Returns the reply and its headers, or raises Error."""
+    """Returns the reply and its headers, or raises Error. cell is the name of the cell that must answer, if any."""
     connection = _connection(address, tls, timeout)
     revocations = _revocations.get(tls) if tls else None
     try:
         connection.connect()
+        if cell:
+            _check_cell(connection.sock, cell)
         chain = _peer_chain(connection.sock) if revocations else []
         if revocations:
             revocations.check(chain)

@@ -64,6 +64,17 @@ export interface BillsPage {
   more: boolean;
   /** The page is empty, since the database has yet to close again what the caller already has. */
   behind: boolean;
+  /** Every setback so far. If the cursor was restored with the database, the caller may have charged those windows already. */
+  setbacks?: Setback[];
+}
+
+/** The database was found to lack windows that it had closed, as after a restore. See docs/reference/bills.md. */
+export interface Setback {
+  from?: Time;
+  through: Time;
+  heard_at: Time;
+  noticed_at: Time;
+  unproven?: boolean;
 }
 
 export interface UsageTotal extends Amounts {

@@ -44,7 +44,7 @@ export class Cell {
 
   constructor(replicas: readonly string[], { name, tls, patienceMs = 60_000, level = 4 }: CellOptions = {}) {
     this.#replicas = new Rotation(replicas);
-    this.#transport = new Transport(tls);
+    this.#transport = new Transport(tls, name);
     this.#patienceMs = patienceMs;
     this.#level = level;
     this.#name = name;

@@ -15,6 +15,7 @@ import { POOL_OPTIONS, type TlsDirectory } from "./tls.js";
 
 export const RETRY_PAUSE_MS = 100;
 const PROBE_MS = 1000;
+const CELL_URI = "URI:plimsoll://cell/"; // and the cell's name, in a replica's certificate
 
 export interface CallOptions {
   /** Ends the call, which then throws the signal's reason. */
@@ -50,10 +51,13 @@ const peers = new WeakMap<TLSSocket, PeerCertificate>();
 /** One client's connections. Clients share none, so that long polls and waiting appends cannot hold up a tracker's renews. */
 export class Transport {
   readonly #tls: TlsDirectory | undefined;
+  readonly #cell: string | undefined;
   readonly #plain = new http.Agent(POOL_OPTIONS);
 
-  constructor(tls: TlsDirectory | undefined) {
+  /** If a cell's name is given, a server whose certificate names another is refused. */
+  constructor(tls: TlsDirectory | undefined, cell?: string) {
     this.#tls = tls;
+    this.#cell = cell;
   }
 
   /** Tries once. */
@@ -84,6 +88,7 @@ export class Transport {
       const peer = incoming.socket instanceof TLSSocket ? peerOf(incoming.socket) : undefined;
       const bytes = Buffer.concat(await incoming.toArray());
       if (peer) this.#tls?.checkAgain(peer);
+      if (peer && this.#cell) checkCell(peer, this.#cell);
       const plain = incoming.headers["content-encoding"] === "gzip" ? await promisify(gunzip)(bytes) : bytes;
       return { status: incoming.statusCode ?? 0, text: plain.toString(), cell: incoming.headers["plimsoll-cell"]?.toString() };
     } finally {
@@ -114,6 +119,11 @@ function peerOf(socket: TLSSocket): PeerCertificate {
   const peer = peers.get(socket) ?? socket.getPeerCertificate(true);
   peers.set(socket, peer);
   return peer;
+}
+
+function checkCell({ subjectaltname = "" }: PeerCertificate, wanted: string): void {
+  const other = subjectaltname.split(", ").find((name) => name.startsWith(CELL_URI) && name !== CELL_URI + wanted);
+  if (other) throw new Error(`its certificate is for the cell ${other.slice(CELL_URI.length)}, and not ${wanted}`);
 }
 
 function queryString(query: Query): string {

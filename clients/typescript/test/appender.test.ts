@@ -185,6 +185,15 @@ test("a directory's renewal and revocations take effect, under cert-manager's na
   assert.throws(() => new TlsDirectory(dir), /damaged/);
 });
 
+test("a replica whose certificate is for another cell is refused", async () => {
+  const tls = new TlsDirectory(lab.issue("reader", "particular"));
+  await assert.rejects(
+    new Cell([address(1)], { tls, name: "tes", patienceMs: 0 }).watermark(),
+    /certificate is for the cell test, and not tes/,
+  );
+  await new Cell(lab.addresses, { tls, name: "test" }).watermark();
+});
+
 test("a replica of another authority is refused", async () => {
   const dir = lab.issue("reader", "wary");
   lab.run("certs", "ca", "--ca-dir", lab.path("other-ca"));
