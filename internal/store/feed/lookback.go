@@ -34,6 +34,23 @@ func Oldest(src Source) (uint64, error) {
 	return lo, nil
 }
 
+// checkRetained fails with cell.CursorExpired if an entry is before the Oldest.
+func checkRetained(src Source, index uint64) error {
+	first := src.FirstIndex()
+	if index < first {
+		return errExpired
+	}
+	if first <= 1 {
+		return nil
+	}
+	var e entry.Entry
+	index, found, err := seek(src, index, src.Applied()+1, &e)
+	if err == nil && found && e.DefinedFrom(index) < first {
+		return errExpired
+	}
+	return err
+}
+
 // lookBackBytes is read in much less than a heartbeat.
 const lookBackBytes = 4 << 20
 

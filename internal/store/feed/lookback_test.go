@@ -256,3 +256,18 @@ func TestP3ASearchFindsASandboxThatAnEarlierSegmentDefined(t *testing.T) {
 		}
 	}
 }
+
+// A reader takes an expiry after the opening for a loss that it can mend by asking again.
+func TestBug5400ACursorWhoseDefinitionsAreGoneIsRefusedBeforeItsStreamOpens(t *testing.T) {
+	h := numberedHistory(t, 0)
+	h.replica.Dropped.Store(300)
+	oldest := testkit.Must(feed.Oldest(h.replica))
+	for index := h.replica.FirstIndex(); index <= oldest; index++ {
+		for _, host := range []string{"", h.Rows[0].Host} {
+			_, _, err := feed.Open(t.Context(), h.replica, &wire.ReadRequest{Level: cell.HighestLevel, Cursor: feedtest.Cursor(index).String(), Host: host})
+			if (cell.CodeOf(err) == cell.CursorExpired) != (index < oldest) {
+				t.Errorf("readers begin at entry %d, and a stream from %d opens with %v", oldest, index, err)
+			}
+		}
+	}
+}

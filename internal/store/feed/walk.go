@@ -94,10 +94,10 @@ func newWalk(ctx context.Context, src Source, from, until string) (*walk, error)
 		w.at = id.Cursor(oldest)
 	}
 	w.unnumberedFrom = w.at.Index
-	if w.at.Index < src.FirstIndex() || !w.until.IsZero() && w.until.Index < src.FirstIndex() {
+	if !w.until.IsZero() && w.until.Index < src.FirstIndex() {
 		return nil, errExpired
 	}
-	return w, nil
+	return w, checkRetained(src, w.at.Index)
 }
 
 var errExpired = cell.Errorf(cell.CursorExpired,
