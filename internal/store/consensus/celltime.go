@@ -33,8 +33,6 @@ type clocks struct {
 	// arrivedAt is when the last of them was first heard.
 	last      map[uint64]celltime.Reading
 	arrivedAt time.Duration
-	// wasDisputed says that clocksDisputed was true when an earlier process of this boot ended.
-	wasDisputed bool
 }
 
 type heardClocks struct {
@@ -105,20 +103,21 @@ func (c *Core) judgeClocks() {
 	c.clocks.keeper.Judge(others, replicas, c.now)
 }
 
-// clocksDisputed reports whether no time is kept, and some replica's wall clock or kept time differed from this one's clock when it was last heard.
-// That replica may be the only one that is right, so its silence ends nothing.
-func (c *Core) clocksDisputed() bool {
+// disputes returns the last readings in which a replica's wall clock or kept time differs from this one's clock, unless a time is kept.
+// Such a replica may be the only one that is right, so its silence ends nothing, and neither does a restart of this process.
+func (c *Core) disputes() (all map[uint64]celltime.Reading) {
 	if c.KeptTime() != nil {
-		return false
+		return nil
 	}
 	differs := func(o clock.Offset) bool { return !o.Within(celltime.Tolerance, c.now.WallOffset()) }
-	for _, r := range c.clocks.last {
-		if differs(r.Wall) || r.Kept != nil && differs(r.Kept.Offset) {
-			return true
-		}
-	}
-	return c.clocks.wasDisputed
+	all = maps.Clone(c.clocks.last)
+	maps.DeleteFunc(all, func(_ uint64, r celltime.Reading) bool {
+		return !differs(r.Wall) && (r.Kept == nil || !differs(r.Kept.Offset))
+	})
+	return all
 }
+
+func (c *Core) clocksDisputed() bool { return len(c.disputes()) > 0 }
 
 // mayForgoMissingClocks reports whether the replicas that are heard, none of which has kept a time, may stand for the whole cell.
 func (c *Core) mayForgoMissingClocks() bool {
@@ -157,7 +156,8 @@ func (c *Core) loadClock() error {
 		c.clocks.keeper.Restore(stored.Kept)
 		c.clocks.stored = *stored
 	case stored.DisputedIn != "" && stored.DisputedIn == c.cfg.BootID:
-		c.clocks.wasDisputed, c.clocks.stored = true, *stored
+		maps.Copy(c.clocks.last, stored.Disputes)
+		c.clocks.arrivedAt, c.clocks.stored = c.now.Boot, *stored
 	}
 	return err
 }
@@ -167,14 +167,13 @@ func (c *Core) storeClock() {
 	var present datadir.Clock
 	if kept := c.KeptTime(); kept != nil {
 		present.BootID, present.Kept = c.cfg.BootID, *kept
-	} else if c.clocksDisputed() {
-		present.DisputedIn = c.cfg.BootID
+	} else if disputes := c.disputes(); len(disputes) > 0 {
+		present.DisputedIn, present.Disputes = c.cfg.BootID, disputes
 	}
 	stored := c.clocks.stored
-	if stored.Offset.Within(storeClockAfter, present.Offset) {
-		stored.Offset = present.Offset
-	}
-	if c.clocks.storing || stored == present {
+	sameTime := stored.BootID == present.BootID && stored.Proven == present.Proven && stored.Offset.Within(storeClockAfter, present.Offset)
+	sameDisputes := maps.EqualFunc(stored.Disputes, present.Disputes, func(a, b celltime.Reading) bool { return a.Wall.Within(celltime.Tolerance, b.Wall) })
+	if c.clocks.storing || sameTime && sameDisputes {
 		return
 	}
 	c.clocks.stored, c.clocks.storing = present, true

@@ -83,7 +83,7 @@ func TestBug3021ACellGoesOnWithoutAMissingClockUnlessOneHasDiffered(t *testing.T
 				t.Fatalf("seed %d: with clocks that are %v ahead, %s keeps %+v and judges %+v", seed, n.skew, n.addr, kept, n.clocks.keeper.Verdict())
 			}
 		}
-		if !wrong || seed%4 == 1 { // a process that has restarted no longer knows what the missing clock said
+		if !wrong {
 			continue
 		}
 		for _, n := range up {
@@ -155,6 +155,32 @@ func TestBug5460NoClockIsForgoneWhileAnEarlierReleaseMayRun(t *testing.T) {
 	for _, n := range c.nodes[:4] {
 		if kept := n.KeptTime(); kept != nil {
 			t.Errorf("%s has kept the time %+v", n.addr, *kept)
+		}
+	}
+}
+
+func TestBug5441ADisputeThatARestartRemembersEndsOnceTheClocksAgree(t *testing.T) {
+	for _, wrong := range []int{0, 1} { // another replica's clock, or that of the one which restarts
+		c := newCluster(t, 1, 5)
+		c.converge()
+		c.idle = true
+		for _, n := range c.nodes {
+			n.reboot()
+		}
+		c.nodes[wrong].skew = -time.Hour
+		for _, n := range c.nodes[:4] {
+			n.start()
+		}
+		c.runFor(5 * time.Second)
+		c.nodes[1].kill()
+		c.nodes[1].start()
+		c.runFor(5 * time.Second)
+		c.nodes[wrong].skew = 0
+		c.runFor(bootsWithin + readingLasts)
+		for _, n := range c.nodes[:4] {
+			if n.KeptTime() == nil {
+				t.Errorf("after the correction of clock %d, %s keeps no time", wrong, n.addr)
+			}
 		}
 	}
 }

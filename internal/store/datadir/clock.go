@@ -14,8 +14,9 @@ const clockFile = "clock"
 type Clock struct {
 	BootID string `json:"boot_id"`
 	celltime.Kept
-	// DisputedIn stands in place of the rest. It names a boot in which no time is kept, and the replicas' clocks have differed.
-	DisputedIn string `json:"disputed_in,omitempty"`
+	// These stand in place of the rest. They name a boot in which no time is kept, and have the clocks that differed, by their replicas' ids.
+	DisputedIn string                      `json:"disputed_in,omitempty"`
+	Disputes   map[uint64]celltime.Reading `json:"disputes,omitempty"`
 }
 
 // ReadClock returns nil if the file is damaged or missing.

@@ -41,7 +41,7 @@ var bugs = []bug{
 
 	// A power cut that leaves a replica off.
 	{"blackout: a silent clock is forgotten", "store/consensus/celltime.go", "c.clocks.last[p.id] = r", "c.clocks.last[p.id] = celltime.Reading{Wall: c.now.WallOffset()}"},
-	{"blackout: a restart forgets a dispute", "store/consensus/celltime.go", "return c.clocks.wasDisputed", "return false"},
+	{"blackout: a restart forgets a dispute", "store/consensus/celltime.go", "maps.Copy(c.clocks.last, stored.Disputes)", ""},
 	{"blackout: a peer's dispute is ignored", "store/consensus/celltime.go", "h.disputed || ", ""},
 	{"blackout: no replica is waited for", "store/consensus/celltime.go", " || c.now.Boot-c.clocks.arrivedAt < bootsWithin", ""},
 	{"blackout: two clocks are enough", "store/consensus/celltime.go", " || len(heard)+1 < leastClocks", ""},
