@@ -137,7 +137,7 @@ func TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment(t *testing.T) {
 	defer tables.Close()
 	testkit.Must(tables.Exec(`ATTACH $1 AS earlier; DELETE FROM checkpoints; DELETE FROM pages;
 		INSERT INTO checkpoints SELECT * FROM earlier.checkpoints; INSERT INTO pages SELECT * FROM earlier.pages`, earlier.DB))
-	for _, from := range []event.Time{minute(0), minute(0).Add(10 * time.Second)} { // a void may begin inside a window
+	for _, from := range []event.Time{minute(0), minute(0).Add(10 * time.Second)} { // a range may begin inside a window
 		stays, err := openDB(t, config.DB).Explain(t.Context(), billing.Options{Cells: 1, Window: h.Window}, "acme", from, minute(1))
 		if _, lags := errors.AsType[*billdb.LagError](err); !lags {
 			t.Errorf("from %v, 2.5 s are explained as %+v: %v", from, stays, err)

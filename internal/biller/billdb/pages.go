@@ -99,7 +99,7 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		if err != nil {
 			return nil, err
 		}
-		if from <= a.For && a.For < to {
+		if from.Window(options.Window) <= a.For && a.For < to {
 			return nil, &LagError{reached}
 		}
 	}
