@@ -142,7 +142,7 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 	switch {
 	case errors.Is(err, bills.ErrDiverged):
 		if err := c.checkFirstPage(ctx); err != nil { // starting over is no remedy for another database
-			return nil, err
+			return nil, fmt.Errorf("cursor_diverged: %w", err)
 		}
 		return nil, Halt(fmt.Errorf("cursor_diverged: %w (to send every row again, run once with --start-over)", err))
 	case errors.Is(err, bills.ErrBadCursor):
