@@ -20,7 +20,7 @@ type rescueCmd struct {
 	Program string        `name:"run" required:"" help:"Reboots a machine or attaches its disk. It is run with no shell, and is given the cell, the host and the epoch." placeholder:"PROGRAM"`
 	Timeout time.Duration `default:"10m" help:"Kill a program that has run this long."`
 	AtOnce  int           `default:"8" help:"The most programs that run at once."`
-	MaxAway int           `default:"100" help:"Run no program while more hosts than this are away, in all the cells. A host that has been rescued no longer counts."`
+	MaxAway int           `default:"100" help:"Run no program in a cell with more hosts than this away, nor in the other cells if together they have more. A host that has been rescued no longer counts."`
 	// DeclareLost ends the stall of a destroyed disk with nobody paged; that gain was not measured. It is off because
 	// a program that is wrong gives up events for good. Turn it on when its inventory is certain of each epoch's disk.
 	// See journal/140-rescue.md and journal/bugs/bug-091-rescue-example-loses-intact-disk.md.

@@ -162,7 +162,7 @@ func (r *Rescuer) adopt(ctx context.Context, t target, listed cell.Host, a answe
 		return timedOut, err
 	}
 	begun.Store(true)
-	cfg := producer.Config{Dir: a.Dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
+	cfg := producer.Config{Dir: a.Dir, Cell: t.cell.name, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
 	_, err := producer.Adopt(ctx, cfg)
 	if disk.CannotWrite(err) {
 		if !a.OutOfUse {

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
@@ -78,6 +80,40 @@ func TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom(t *tes
 	testkit.Check(t, dead.checkJournal(listed, beforeTheReply))
 	if dead.checkJournal(listed, foreign) == nil {
 		t.Error("a journal that this cell has never heard from would be sealed")
+	}
+}
+
+// dyingDisk creates no file once its machine is dead.
+type dyingDisk struct {
+	disk.OS
+	dead func() bool
+}
+
+func (d dyingDisk) Create(path string) (disk.File, error) {
+	if d.dead() {
+		return nil, errors.New("the machine is off")
+	}
+	return d.OS.Create(path)
+}
+
+func TestBug5127AHostThatDiedBeforeItHeardItsFirstEpochIsAdopted(t *testing.T) {
+	testkit.Slow(t)
+	ctx, network, dir := testkit.Context(t), testkit.Must(link.New(link.Options{})), t.TempDir()
+	c := celltest.Start(celltest.Options{})
+	defer c.Close()
+	dead := target{cell: &watchedCell{client: cellclient.New(network, roster.Target{Addrs: c.Addrs})}, Producer: event.Producer{Host: "h", Epoch: 1}}
+	testkit.Check(t, dead.cell.identify(ctx))
+	enrolled := func() bool { _, err := dead.look(ctx); return err == nil }
+	p := testkit.Must(producer.Open(producer.Config{Host: "h", Dir: dir, Cell: celltest.Name, Replicas: c.Addrs, Net: network, FS: dyingDisk{dead: enrolled}}))
+	testkit.Eventually(t, "the cell has enrolled the host", enrolled)
+	_ = p.Close() // the disk has failed
+	if state := testkit.Must(journal.Inspect(disk.ReadOnly{}, dir)).State(); state.Epoch != 0 {
+		t.Fatalf("the journal has heard of epoch %d", state.Epoch)
+	}
+
+	r := New(Config{Net: network}, prometheus.NewRegistry())
+	if got, err := r.adopt(ctx, dead, testkit.Must(dead.look(ctx)), answer{Dir: dir}, new(atomic.Bool)); got != adopted {
+		t.Fatalf("the outcome is %s: %v", got, err)
 	}
 }
 

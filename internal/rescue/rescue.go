@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ type Config struct {
 	Program     string        // is given the cell, the host and the epoch
 	Timeout     time.Duration // of the program, then of the adoption, and then of the check on that
 	AtOnce      int
-	MaxAway     int  // with more hosts away, in all the cells, no program is started
+	MaxAway     int  // a cell with more hosts away gets no program, and nor do the other cells if together they have more
 	DeclareLost bool // believe a program that says a disk is destroyed
 	DryRun      bool // log each run of the program instead
 
@@ -105,10 +106,10 @@ func (r *Rescuer) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s := r.judge(view, err)
+		s, rescuable := r.judge(view, err)
 		r.report(s, view)
-		if s.cause == unrestrained {
-			away.see(view, time.Since(began))
+		if rescuable != nil {
+			away.see(*rescuable, time.Since(began))
 		} else {
 			away.lookAway(view)
 		}
@@ -138,16 +139,22 @@ func (r *Rescuer) Run(ctx context.Context) {
 }
 
 // judge decides whether what a survey shows is dead hosts, or more likely a fault of the network.
-func (r *Rescuer) judge(v view, err error) standing {
+// It also returns the part of the view that may be rescued, or nil.
+func (r *Rescuer) judge(v view, err error) (standing, *view) {
 	switch {
 	case errors.Is(err, errSameName):
-		return standing{sameName, err}
+		return standing{sameName, err}, nil
 	case err != nil:
-		return standing{noLeader, fmt.Errorf("a cell has no leader, or cannot be asked: %w", err)}
-	case len(v.away) > r.cfg.MaxAway:
-		return standing{tooManyAway, fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", len(v.away), r.cfg.MaxAway)}
+		return standing{noLeader, fmt.Errorf("a cell has no leader, or cannot be asked: %w", err)}, nil
+	case len(v.away) <= r.cfg.MaxAway:
+		return standing{}, &v
 	}
-	return standing{}
+	why := fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", len(v.away), r.cfg.MaxAway)
+	rest, left := v.withoutCellsOver(r.cfg.MaxAway)
+	if len(rest.away) > r.cfg.MaxAway || len(left) == len(r.cells) {
+		return standing{tooManyAway, why}, nil
+	}
+	return standing{tooManyAway, fmt.Errorf("%w of %s. Hosts of the other cells are still rescued", why, strings.Join(left, ", "))}, &rest
 }
 
 // report publishes a standing, and logs it if its cause is new.

@@ -163,3 +163,34 @@ func TestBug2071AReinstalledHostIsCalledDownOnlyAfterItsOwnWait(t *testing.T) {
 		}
 	}
 }
+
+func TestBug5128OneCellsOutageLeavesTheOtherCellsToBeRescued(t *testing.T) {
+	for _, c := range []struct {
+		away      [3]int
+		rescuable int
+		cause     restraint
+	}{
+		{[3]int{1, 1, 1}, 3, unrestrained},
+		{[3]int{4, 1, 2}, 3, tooManyAway},
+		{[3]int{4, 9, 1}, 1, tooManyAway},
+		{[3]int{4, 2, 2}, 0, tooManyAway},
+		{[3]int{2, 2, 0}, 0, tooManyAway},
+		{[3]int{4, 4, 4}, 0, tooManyAway},
+	} {
+		r, v := &Rescuer{cfg: Config{MaxAway: 3}}, newView()
+		for i, n := range c.away {
+			r.cells = append(r.cells, &watchedCell{name: fmt.Sprint(i)})
+			for host := range n {
+				v.add(r.cells[i], []cell.Host{{Producer: event.Producer{Host: fmt.Sprint(host), Epoch: 1}, State: cell.StateLive}})
+			}
+		}
+		s, rest := r.judge(v, nil)
+		rescuable := 0
+		if rest != nil {
+			rescuable = len(rest.absent)
+		}
+		if s.cause != c.cause || rescuable != c.rescuable {
+			t.Errorf("with %v away, %d may be rescued, and the standing is %+v", c.away, rescuable, s)
+		}
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -116,6 +118,21 @@ func (v *view) add(c *watchedCell, producers []cell.Host) {
 			v.away[machine{c, p.Host}] = true
 		}
 	}
+}
+
+// withoutCellsOver leaves out the absences of each cell that has more than limit hosts away, and names those cells.
+func (v view) withoutCellsOver(limit int) (rest view, left []string) {
+	away := map[*watchedCell]int{}
+	for m := range v.away {
+		if away[m.cell]++; away[m.cell] == limit+1 {
+			left = append(left, "cell "+m.cell.name)
+		}
+	}
+	slices.Sort(left)
+	v.absent, v.away = maps.Clone(v.absent), maps.Clone(v.away)
+	maps.DeleteFunc(v.absent, func(t target, _ event.Time) bool { return away[t.cell] > limit })
+	maps.DeleteFunc(v.away, func(m machine, _ bool) bool { return away[m.cell] > limit })
+	return v, left
 }
 
 // isThere includes a producer whose welcome waits for a slow store, and one that is turned away.
