@@ -18,7 +18,7 @@ const (
 	levelsVersion     = 5 // release 0.4; also lines, steps with boots and sets, and edition 2 of the rules
 	transcriptVersion = 6 // release 0.5; also the losses of parts, and counts of rows
 	witnessedVersion  = 7 // release 0.6; what the cells witness of the database
-	abridgedVersion   = 8 // release 0.7; transcripts of abridged batches, and table passing_pages
+	abridgedVersion   = 8 // release 0.7; transcripts of abridged batches, and tables passing_pages and subtotals
 	schemaVersion     = abridgedVersion
 )
 

@@ -116,7 +116,7 @@ func (a *adding) addSubtotals(ctx context.Context, firstSheet int64, from, to ev
 	for day := from.Add(Day - time.Microsecond).Window(Day); day.Add(Day) <= to; day = day.Add(Day) {
 		wanted = append(wanted, int64(day))
 	}
-	if len(wanted) == 0 || a.db.precedes(witnessedVersion) {
+	if len(wanted) == 0 || a.db.precedes(abridgedVersion) {
 		return nil, nil
 	}
 	query := "SELECT day_start, data FROM subtotals WHERE " + isCurrent + " AND first_sheet = $2 AND " + a.db.isAnyOf("day_start", "$3")

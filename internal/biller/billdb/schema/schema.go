@@ -103,7 +103,7 @@ func Since5() string { return partLossesTable + "; " + droppedLeasesIndex + "; "
 
 // Since6 is what format 7 adds and changes.
 func (d *Dialect) Since6() string {
-	both := d.Expand(subtotalsTable + "; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
+	both := d.Expand(tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
 		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
 	if !d.hasPages {
 		return both
@@ -115,6 +115,7 @@ func (d *Dialect) Since6() string {
 func (d *Dialect) Since7() string {
 	statements := []string{
 		passingColumn,
+		subtotalsTable,
 	}
 	if d.hasPages {
 		statements = append(statements, passingTable(), d.pagedViews())

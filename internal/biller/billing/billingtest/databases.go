@@ -69,7 +69,7 @@ func startPostgres(t testing.TB, maker string, args ...string) (*pgx.Conn, strin
 		must(t, os.WriteFile(filepath.Join(dir, "data", "standby.signal"), nil, 0o644))
 	}
 	url := "postgres:///postgres?user=test&port=5432&host=" + dir
-	return serve(t, command("postgres", "-k", dir, "-p", "5432", "-c", "listen_addresses=", "-c", "fsync=off"), url), url
+	return serve(t, command("postgres", "-k", dir, "-p", "5432", "-c", "listen_addresses=", "-c", "fsync=off", "-c", "wal_level=logical"), url), url
 }
 
 // PgBouncer starts a server behind a pooler in transaction mode, and returns the pooler's URL.
