@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 
 REPOSITORY = pathlib.Path(__file__).resolve().parent.parent
-RELEASED = "949c857f"  # release 0.5.0
+RELEASED = "3b923f02"  # release 0.6.0
 
 
 def build(package: str, out: pathlib.Path, source: pathlib.Path = REPOSITORY) -> None:

@@ -89,13 +89,8 @@ class Node:
             json.dump(value, f)
         os.replace(self.path(name + ".new"), self.path(name + ".setting"))
 
-    def is_upgraded(self) -> bool:
-        """Whether it runs the program under test, and not the last release."""
-        return bool(self.setting("bin", self.bin) == self.bin)
-
     def store_flag(self, cell: int) -> str:
-        """The last release takes no cell's name."""
-        return "--store=" + f"cell-{cell}=" * self.is_upgraded() + ",".join(self.cells[cell])
+        return f"--store=cell-{cell}=" + ",".join(self.cells[cell])
 
     def places(self, start: float, end: float) -> list[tuple[int, str]]:
         """Each (cell, host) that is in service throughout those seconds of the load."""

@@ -9,7 +9,7 @@ class Scenario:
     kind: str  # a scenario of lab/scenarios.py
     seconds: int  # of load
     options: str  # of `python3 -m blackbox.lab`
-    from_release: bool = False  # whether it begins on release 0.5.0
+    from_release: bool = False  # whether it begins on release 0.6.0
     grants: bool = True  # with them and windows this short, hosts send hardly any numbered blocks
 
 

@@ -256,7 +256,7 @@ def run(n: Node) -> None:
         cell = Replicas(n, 4)
         while True:
             time.sleep(pause)
-            if events and n.setting("bin", n.bin) == n.bin:
+            if events:
                 f(cell)
 
     threading.Thread(target=tail).start()

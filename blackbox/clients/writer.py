@@ -61,7 +61,7 @@ def tagged(n: Node, e: Record) -> Record:
 
 def uptime(n: Node, true_us: int) -> Record:
     """The field that dates an event whatever the wall clock showed. Runs that step clocks test how bare times fare."""
-    if n.clocks or not n.is_upgraded():
+    if n.clocks:
         return {}
     elapsed_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - int(1000 * (n.now() * 1e6 - true_us))
     return {"uptime": {"boot_id": BOOT_ID, "elapsed_ns": elapsed_ns}}

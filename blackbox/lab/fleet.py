@@ -78,7 +78,7 @@ class Fleet:
         a, database = self.args, self.args.port + BEHIND - 1
         os.makedirs(self.root + "/rec")
         self.faults = open(self.root + "/faults.txt", "w", buffering=1)
-        certs(a.released or a.binary, self.root + "/tls", self.addrs, list(HOSTS), bool(a.released))
+        certs(a.released or a.binary, self.root + "/tls", self.addrs, list(HOSTS))
         self.add("db", postgres=database + BEHIND)
         self.net.forward("db", database, database + BEHIND)
         self.on("db", "up")

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from blackbox.records import Span
 
-# A COMMIT is the end of a pipeline, from its Parse to the Sync. Release 0.5.0 sends it as a simple query.
+# A COMMIT is the end of a pipeline, from its Parse to the Sync. That of a reading is a simple query.
 COMMIT = re.compile(rb"(P\0\0\0\x0e\0commit\0.*S\0\0\0\x04|Q\0\0\0\x0bcommit\0)\Z", re.DOTALL)
 LONGEST_COMMIT = 64  # bytes
 BEGIN = re.compile(rb"begin\0|BEGIN ISOLATION")

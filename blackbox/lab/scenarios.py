@@ -73,7 +73,7 @@ def run_as(fleet: Fleet, name: str, binary: str, *services: str, verb: str = "do
 
 
 def upgrade_replicas_and_readers(fleet: Fleet, cells: Sequence[int]) -> None:
-    """Steps 3 and 4 of the upgrade in CHANGELOG.md."""
+    """Steps 2 and 3 of the upgrade in CHANGELOG.md."""
     new = fleet.args.binary
     for c in cells:
         for name in Replica(fleet, c).replicas():
@@ -91,7 +91,7 @@ def upgrade_replicas_and_readers(fleet: Fleet, cells: Sequence[int]) -> None:
 
 
 def raise_level(fleet: Fleet, c: int, strike: bool = False) -> None:
-    """Step 3, perhaps with the leader killed as it is asked."""
+    """Step 4, perhaps with the leader killed as it is asked."""
 
     def ask() -> bool:
         if strike:

@@ -63,7 +63,7 @@ def database_services(n: Node) -> Services:
 def biller_services(n: Node, binary: str) -> Services:
     tally = [binary, "tally", "--db=" + n.db, "--scratch-dir=" + n.data, f"--tls-dir={n.tls}/{n.biller}"]
     tally += ["--log-format=json", *n.setting("flags", []), *n.setting("cell_flags", [])]
-    tally += ["--second-db"] * (n.second and n.is_upgraded())
+    tally += ["--second-db"] * n.second
     tally += [f"--history={n.history}s"] * bool(n.history)
     cells = [n.store_flag(c) for c in range(n.setting("cells", len(n.cells)))]
     s = {"tally": tally + cells}

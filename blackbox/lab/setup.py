@@ -30,21 +30,19 @@ def setup(rec: str, settings: Record) -> Node:
     return n
 
 
-def certs(binary: str, tls: str, cells: list[list[str]], hosts: list[str], released: bool = False) -> None:
+def certs(binary: str, tls: str, cells: list[list[str]], hosts: list[str]) -> None:
     subprocess.run([binary, "certs", "ca", f"--ca-dir={tls}/ca"], check=True, stdout=subprocess.DEVNULL)
-    issue_all(binary, tls, cells, hosts, released)
+    issue_all(binary, tls, cells, hosts)
 
 
-def issue_all(binary: str, tls: str, cells: list[list[str]], hosts: list[str], released: bool = False) -> None:
-    """A replica's certificate from the last release names no cell."""
-
+def issue_all(binary: str, tls: str, cells: list[list[str]], hosts: list[str]) -> None:
     def issue(role: str, name: str, *flags: str) -> None:
         command = [binary, "certs", "issue", role, name, f"--out={tls}/{name}", f"--ca-dir={tls}/ca", *flags]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     for cell, addrs in enumerate(cells):
         for i, addr in enumerate(addrs):
-            issue("replica", f"replica-{cell}-{i}", "--addr=" + addr.split(":")[0], *[f"--cell=cell-{cell}"] * (not released))
+            issue("replica", f"replica-{cell}-{i}", "--addr=" + addr.split(":")[0], f"--cell=cell-{cell}")
     for host in hosts:
         issue("host", host)
     for reader in "watcher", "laggard", "archive":

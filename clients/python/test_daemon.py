@@ -1,6 +1,6 @@
 """A daemon that records each dated change on its input without waiting. Run by internal/testing/e2e/kittest, with the agent's socket.
 
-The first line of input has the tracker's history and running sandboxes. For the client of release 0.5.0, it has only the history.
+The first line of input has the tracker's history and running sandboxes.
 """
 
 import contextlib
@@ -23,8 +23,7 @@ def parse(order: dict[str, Any]) -> Change:
 def main() -> None:
     start = json.loads(sys.stdin.readline())
     history = map(parse, start.pop("history", ()))
-    if "running" in start:
-        start["running"] = [Name(**name) for name in start["running"]]
+    start["running"] = [Name(**name) for name in start["running"]]
     tracker = Tracker(Agent(sys.argv[1]), history, lease=timedelta(seconds=0.6), timeout=None, **start)
     print("ready", flush=True)
     for order in map(json.loads, sys.stdin):

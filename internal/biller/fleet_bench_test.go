@@ -32,7 +32,7 @@ var (
 	fleetSandboxes   = flag.Int("sandboxes", 1_000_000, "running sandboxes in BenchmarkFleet; the memory and the tenants grow with them")
 	sandboxesPerHost = flag.Int("sandboxes-per-host", 5000, "in BenchmarkFleet; at least 20")
 	fleetMemory      = flag.Int64("fleet-mib", 0, "the biller's memory in BenchmarkFleet, in place of what suits its sandboxes")
-	fleetOrdinary    = flag.Bool("ordinary", false, "give BenchmarkFleet ordinary blocks, as hosts send below level 3")
+	fleetOrdinary    = flag.Bool("ordinary", false, "give BenchmarkFleet ordinary blocks, as hosts send below level 4")
 	fleetProfile     = flag.String("fleetprofile", "", "write profiles of BenchmarkFleet's live part to files with this prefix")
 )
 

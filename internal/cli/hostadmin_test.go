@@ -29,10 +29,10 @@ func TestAnAdoptionWaitsForTheHostsAgentToReconnect(t *testing.T) {
 
 // Release 0.1 ignores the choice of hosts, so a list of one rack would have every host.
 func TestBug2089ACellOfAnOlderReleaseIsRefused(t *testing.T) {
-	for _, status := range []cell.Status{{}, {Version: "v0.4.0", ReplicaLevel: cell.SecondLevel}} {
+	for _, status := range []cell.Status{{}, {Version: "v0.4.0", ReplicaLevel: cell.SecondLevel}, {Version: "0.5.0", ReplicaLevel: cell.SecondLevel}} {
 		status.Cell, status.CellID = "old", 1
 		old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, status) }))
-		expect(t, 1, "to 0.5.0 first", "host list --names --prefix rack7- --store "+old.Listener.Addr().String())
+		expect(t, 1, "to 0.6.0 first", "host list --names --prefix rack7- --store "+old.Listener.Addr().String())
 		old.Close()
 	}
 }

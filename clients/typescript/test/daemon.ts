@@ -1,6 +1,6 @@
 /**
  * A daemon that records each dated change on its input without waiting. Run by internal/testing/e2e/kittest, with the agent's socket.
- * The first line of input has the tracker's history and running sandboxes. For the client of release 0.5.0, it has only the history.
+ * The first line of input has the tracker's history and running sandboxes.
  */
 
 import { createInterface } from "node:readline";

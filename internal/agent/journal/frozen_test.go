@@ -95,7 +95,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			path, newer = "/j/"+name, data
 		})
 		_, err := Open(r.options, r.now)
-		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 6") || !slices.Equal(after, newer) {
+		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 7") || !slices.Equal(after, newer) {
 			t.Errorf("%s gave %v", path, err)
 		}
 	}

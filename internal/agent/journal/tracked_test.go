@@ -54,14 +54,27 @@ func TestAnEventOfLevel2WaitsForTheLevel(t *testing.T) {
 	}
 }
 
-func TestATrackersNameWaitsForLevel3WhoseStateNoEarlierReleaseOpens(t *testing.T) {
+func TestATrackersNameWaitsForLevel3(t *testing.T) {
 	r, e := newRig(t, 1), tracked(event.Claim, "sb")
 	e.Tracker = "k8s"
 	r.must(r.RaiseLevel(level.Tracked))
 	r.refuses(cell.Level, e)
 	r.must(r.RaiseLevel(level.Named))
-	if r.save(e); r.stateVersion() != lineage.NewestVersion {
-		t.Errorf("the state has version %d", r.stateVersion())
+	r.save(e)
+}
+
+// Release 0.5 reads states up to version 4, and release 0.6 up to 5. Each may have left the state, at any level that it has heard of.
+func TestBug5029NoReleaseOpensAJournalThatItWouldMisread(t *testing.T) {
+	for known, want := range map[int]byte{level.First: 5, level.Tracked: 5, level.Named: 5, cell.FourthLevel: 6} {
+		r := newRig(t, 1)
+		r.must(r.RaiseLevel(known))
+		raised := r.stateVersion()
+		for _, name := range lineage.Files {
+			r.must(disk.Replace(r.disk, "/j/"+name, frames.EncodeAs(4, r.State())))
+		}
+		if r.beDown(0); raised != want || r.stateVersion() != want {
+			t.Errorf("at level %d the state has version %d, and an older one opens as version %d", known, raised, r.stateVersion())
+		}
 	}
 }
 

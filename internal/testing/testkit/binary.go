@@ -12,8 +12,8 @@ import (
 	"testing"
 )
 
-// lastRelease is the commit of release 0.5.0, the only earlier one that must run beside this checkout.
-const lastRelease = "949c857f"
+// The commits of release 0.6.0, the only earlier one that must run beside this checkout, and of release 0.5.0.
+const lastRelease, fifthRelease = "3b923f02", "949c857f"
 
 // Binary returns the path of this checkout's plimsoll command. It skips a short test.
 func Binary(t testing.TB) string {
@@ -33,16 +33,27 @@ func Release(t testing.TB) string {
 	return build(t, ReleaseSource(t), "cmd/plimsoll")
 }
 
+// FifthRelease is Release for 0.5.0. It is only for making journals whose ids have that release's forms.
+func FifthRelease(t testing.TB) string {
+	t.Helper()
+	return build(t, sourceAt(t, fifthRelease), "cmd/plimsoll")
+}
+
 // ReleaseSource returns a directory with the last release's source. All tests share it, so none may change it.
 func ReleaseSource(t testing.TB) string {
 	t.Helper()
+	return sourceAt(t, lastRelease)
+}
+
+func sourceAt(t testing.TB, commit string) string {
+	t.Helper()
 	Slow(t)
-	if command(checkout(), "git", "cat-file", "-e", lastRelease+"^{commit}") != nil {
-		Lacks(t, "the repository's history, for commit "+lastRelease)
+	if command(checkout(), "git", "cat-file", "-e", commit+"^{commit}") != nil {
+		Lacks(t, "the repository's history, for commit "+commit)
 	}
-	return cached(t, lastRelease, func(dir string) error {
+	return cached(t, commit, func(dir string) error {
 		const unpack = `[ -d "$1" ] || { mkdir -p "$1.part" && git archive -o "$1.tar" "$2" && tar -xf "$1.tar" -C "$1.part" && rm "$1.tar" && mv "$1.part" "$1"; }`
-		return command(checkout(), "sh", "-c", unpack, "sh", dir, lastRelease)
+		return command(checkout(), "sh", "-c", unpack, "sh", dir, commit)
 	})
 }
 

@@ -45,9 +45,9 @@ func TestTheJoiningCAMakesNoOperatorAtAnyStepOfAnUpgrade(t *testing.T) {
 	}
 	fleetCA, joiningCA := l.read(l.Path("ca/ca.pem")), l.read(l.Path("ca/host-ca.pem"))
 	l.write(l.replicaFile(link.CAFile), fleetCA+joiningCA)
-	wantRefused(l.Old, "by 0.5.0, with the joining CA in ca.pem")
+	wantRefused(l.Old, "by 0.6.0, with the joining CA in ca.pem")
 	l.write(l.replicaFile(link.HostCAFile), joiningCA)
-	wantRefused(l.Old, "by 0.5.0, with the joining CA in both files")
+	wantRefused(l.Old, "by 0.6.0, with the joining CA in both files")
 	m := l.boot("h")
 	m.Await("this host has joined")
 	testkit.Check(t, os.Remove(l.Path("token")))

@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-const clientVersion = "0.6.0"
+const clientVersion = "0.7.0"
 
 // runIn runs a command that must succeed, and returns its output.
 func runIn(t *testing.T, dir, program string, args ...string) string {

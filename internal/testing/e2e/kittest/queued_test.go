@@ -47,7 +47,7 @@ func (d *busyDaemon) give(c host.Change) {
 	testkit.Check(d.t, json.NewEncoder(d.process.in).Encode(c))
 }
 
-// step makes one sandbox change, and reports two equal meters. Once those have ids, they are dated in whole seconds.
+// step makes one sandbox change, and reports two equal meters, which are dated in whole seconds.
 func (d *busyDaemon) step() {
 	c := d.next()
 	if c.At, c.Uptime = host.Now(); c.Step.Takes() {
@@ -56,9 +56,6 @@ func (d *busyDaemon) step() {
 	d.give(c)
 	for range 2 {
 		meter := host.Change{Name: host.Name{Tenant: c.Tenant, Sandbox: "gateway"}, Step: host.Meter, At: c.At.Truncate(time.Second)}
-		if d.unnamed {
-			meter.At, meter.Uptime = host.Now()
-		}
 		d.addMeters(&meter, 1)
 		d.give(meter)
 	}
@@ -91,9 +88,9 @@ func (d *busyDaemon) during(happen func()) {
 	}
 }
 
-// interrupt kills the agent under load, starts it as a binary, and calls then. That takes about a second. If a busy machine
+// interrupt kills the agent under load, and starts it as a binary. That takes about a second. If a busy machine
 // makes it last for over the skew, counted from the agent's last sign of life, the gateway's bare times are rightly marked.
-func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string, then func()) {
+func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string) {
 	starts := func() int { return strings.Count(agent.Output(), "agent is listening") }
 	var lastSign time.Time
 	d.during(func() {
@@ -107,38 +104,33 @@ func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string, then func
 		if time.Since(lastSign) > producer.DefaultMaxSkew {
 			d.mayBeGuessed = "gateway"
 		}
-		then()
 	})
 }
 
-// wantQueuedMetersBilledOnce follows the changelog's steps from release 0.5.0, with a daemon on that release's client and then on this one.
+// wantQueuedMetersBilledOnce follows the changelog's steps from release 0.6.0, with a daemon on that release's client and then on this one.
 func wantQueuedMetersBilledOnce(t *testing.T, released, present []string) {
 	r := upgradetest.Build(t)
 	l := upgradetest.Found(t, r, r.Old)
 	biller, agent := l.StartBiller(r.Old, "billing", "bills.db"), l.StartHost(r.Old, "busy")
 	d := &busyDaemon{world: newWorld(t, 6, nil), socket: agent.Socket}
-	d.unnamed = true
-	d.restart(released, nil)
-	d.during(func() {})
-
-	d.unnamed = false
-	d.restart(released, nil)
-	d.during(agent.Kill)
-	d.during(func() { agent.Start(r.Old) })
+	d.restart(released, d.running())
+	d.interrupt(agent, r.Old)
 	d.during(func() {
 		l.RestartReplica(0, r.New)
 		biller.Restart(r.New)
-		l.Upgrade()
 	})
+	d.interrupt(agent, r.New)
+	d.restart(released, d.running())
+	d.interrupt(agent, r.Old)
+	d.restart(released, d.running()) // its history has what the new agent saved
+	d.during(l.Upgrade)
 
-	d.interrupt(agent, r.New, func() {
-		testkit.Eventually(t, "the agent to turn the old client away", func() bool { return strings.Contains(agent.Output(), "waits in its queue") })
-	})
+	d.interrupt(agent, r.New)
 	if log := d.process.log(); strings.Contains(log, "is refused") {
 		t.Errorf("the old client has dropped a change:\n%s", log)
 	}
 	d.restart(present, d.running())
-	d.interrupt(agent, r.New, func() {})
+	d.interrupt(agent, r.New)
 
 	for name := range d.last {
 		d.give(host.Change{Name: name, Step: host.End, At: time.Now()})

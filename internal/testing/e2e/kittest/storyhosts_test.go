@@ -21,7 +21,7 @@ var stories = flag.Uint64("stories", 1, "how many seeded stories each client pla
 // trackerStart is the first line of input of a client's test daemon.
 type trackerStart struct {
 	History []host.Change `json:"history,omitempty"`
-	Running []host.Name   `json:"running,omitzero"` // nil for a client of release 0.5.0
+	Running []host.Name   `json:"running,omitzero"`
 }
 
 // agentHost is a daemon that reads changes from its input, and its agent.

@@ -2,7 +2,6 @@ package kittest
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -14,15 +13,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/upgradetest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
-
-// releasedExamples returns the Go example of release 0.5.0, and a directory with its Python example, which it changes to pass ids on.
-func releasedExamples(t *testing.T) (goBinary, pythonDir string) {
-	source, dir := testkit.ReleaseSource(t), t.TempDir()
-	runIn(t, source, "go", "build", "-o", dir+"/daemon", "./examples/daemon")
-	text := strings.Replace(string(testkit.Must(os.ReadFile(source+"/examples/daemon.py"))), "sizes=", `id=order.get("id", ""), sizes=`, 1)
-	testkit.Check(t, os.WriteFile(dir+"/daemon.py", []byte(text), 0o600))
-	return dir + "/daemon", dir
-}
 
 // fleet is a cell that a Go daemon and a Python daemon feed.
 type fleet struct {
@@ -83,34 +73,39 @@ func (f *fleet) wantClosedRowsKept(binary string) {
 	f.closed = rows
 }
 
-// TestDaemonsAreBilledWhatRanThroughARollingUpgrade follows the changelog, from release 0.5.0 with its own example daemons.
+// TestDaemonsAreBilledWhatRanThroughARollingUpgrade follows the changelog, from release 0.6.0 with its own example daemons.
 func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	needPython(t)
 	r := upgradetest.Build(t)
-	goBinary, pyDir := releasedExamples(t)
-	pySource := testkit.ReleaseSource(t)
+	pySource, goBinary := testkit.ReleaseSource(t), t.TempDir()+"/daemon"
+	runIn(t, pySource, "go", "build", "-o", goBinary, "./examples/daemon")
 	l := upgradetest.Found(t, r, r.Old, r.Old, r.Old)
 	biller := l.StartBiller(r.Old, "billing", "bills.db")
 	f := &fleet{Lab: l, t: t, agent: l.StartHost(r.Old, "py"), agentBinary: r.Old}
 	goFlags := l.As("host", "go", "--host", "go", "--dir", dirOnDisk(t), "--lease", lease.String())
+	goFlags[slices.Index(goFlags, "--store")+1] = "test=" + strings.Join(l.Addrs, ",")
 	f.goWorld = newWorld(t, 3, func(runtime string) *exec.Cmd {
 		return exec.Command(goBinary, append(goFlags, "--runtime", runtime)...)
 	})
-	f.pyWorld = newWorld(t, 4, func(runtime string) *exec.Cmd { return pythonDaemon(pyDir, pySource, f.agent.Socket, runtime) })
-	f.goWorld.unnamed, f.pyWorld.unnamed = true, true
+	f.pyWorld = newWorld(t, 4, func(runtime string) *exec.Cmd {
+		return pythonDaemon(pySource+"/examples", pySource, f.agent.Socket, runtime)
+	})
 
-	f.during("all of 0.5.0, with replicas killed", func() { f.killReplicas(r.Old) })
-	if out, err := pythonDaemon(module+"/examples", module, f.agent.Socket, t.TempDir()).CombinedOutput(); err == nil || !strings.Contains(string(out), "upgrade the agent") {
-		t.Fatalf("the new Python daemon did not refuse an agent of 0.5.0: %v: %s", err, out)
-	}
+	f.during("all of 0.6.0, with replicas killed", func() { f.killReplicas(r.Old) })
 	f.wantClosedRowsKept(r.Old)
-	f.goWorld.unnamed, f.pyWorld.unnamed = false, false
-	f.during("new meters have ids", func() {})
 	for i := range l.Replicas {
 		f.during(fmt.Sprint("replica ", i), func() { l.RestartReplica(i, r.New) })
 	}
 	f.during("the biller", func() { biller.Restart(r.New) })
 	f.wantClosedRowsKept(r.New)
+
+	releasedGo, releasedAgent := goBinary, f.agentBinary
+	goBinary, f.agentBinary = testkit.Program(t, "examples/daemon"), r.New
+	f.agent.Restart(r.New)
+	f.during("hosts that come early", func() {})
+	goBinary, f.agentBinary = releasedGo, releasedAgent
+	f.agent.Restart(r.Old)
+	f.during("those hosts, back on 0.6.0", func() {})
 
 	f.during("cell upgrade", l.Upgrade)
 	f.wantClosedRowsKept(r.New)
@@ -120,8 +115,7 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	}
 	f.agentBinary = r.New
 	f.agent.Restart(r.New)
-	goFlags[slices.Index(goFlags, "--store")+1] = "test=" + strings.Join(l.Addrs, ",")
-	goBinary, pyDir, pySource = testkit.Program(t, "examples/daemon"), module+"/examples", module
+	goBinary, pySource = testkit.Program(t, "examples/daemon"), module
 	f.during("the new daemons", func() {})
 	f.during("all new, with replicas killed", func() { f.killReplicas(r.New) })
 	f.during("all new, with the biller killed", func() {

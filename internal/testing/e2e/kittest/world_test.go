@@ -26,7 +26,7 @@ type world struct {
 	names   []host.Name
 	prefix  string // of its sandboxes' names
 	rounds  int    // so far
-	unnamed bool   // its meters have no ids or dimensions, as release 0.5.0 allows
+
 	// mayBeGuessed is a sandbox that has given bare times while its agent was down for over the skew, or is empty.
 	mayBeGuessed string
 }
@@ -73,9 +73,7 @@ func (w *world) next() host.Change {
 
 func (w *world) addMeters(c *host.Change, egress int64) {
 	c.Meters = map[string]int64{"egress": egress}
-	if !w.unnamed {
-		c.ID, c.Dimensions = fmt.Sprint(w.random.Uint64()), map[string]string{}
-	}
+	c.ID, c.Dimensions = fmt.Sprint(w.random.Uint64()), map[string]string{}
 }
 
 func (w *world) note(c host.Change) {

@@ -32,11 +32,11 @@ func (l *Lab) onlyCloudEvent() (e cloudEvent) {
 }
 
 // An event lands at level 1, the cell is upgraded, and the survivor of a recovery has heard of neither. The event lands again
-// at level 3, under a second CloudEvents id. Whoever has read the first id must be told: a follower by its cursor, and
+// at level 4, under a second CloudEvents id. Whoever has read the first id must be told: a follower by its cursor, and
 // a reader of whole windows by the manifest.
 func TestP7EveryReaderOfAnEventThatGetsASecondIDIsTold(t *testing.T) {
 	r := Build(t)
-	l := foundAtFirstLevel(t, r)
+	l := foundAt(t, r, r.New, cell.FirstLevel)
 	host, biller := l.StartHost(r.New, "h"), l.StartBiller(r.New, "billing", "bills.db")
 	l.awaitClose(biller)
 	l.Replicas[0].Stop()
@@ -47,7 +47,7 @@ func TestP7EveryReaderOfAnEventThatGetsASecondIDIsTold(t *testing.T) {
 		Events []json.RawMessage
 	}
 	testkit.Eventually(t, "a page with the event", func() bool {
-		return l.Net.Call(l.Ctx, l.Addrs[1], http.MethodGet, "/v1/events?level=3", nil, &page) == nil && len(page.Events) == 1
+		return l.Net.Call(l.Ctx, l.Addrs[1], http.MethodGet, "/v1/events?level=4", nil, &page) == nil && len(page.Events) == 1
 	})
 	l.Upgrade()
 	l.awaitClose(biller)
@@ -67,7 +67,7 @@ func TestP7EveryReaderOfAnEventThatGetsASecondIDIsTold(t *testing.T) {
 		t.Fatalf("the event was %+v, and is now %+v", first, second)
 	}
 	for path, want := range map[string]cell.Code{
-		"/v1/events?level=3&cursor=" + url.QueryEscape(page.Cursor): cell.CursorDiverged,
+		"/v1/events?level=4&cursor=" + url.QueryEscape(page.Cursor): cell.CursorDiverged,
 		"/v1/windows/" + first.Time.Window(time.Second).String():    cell.Resealed,
 	} {
 		if err := l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, path, nil, new(any)); cell.CodeOf(err) != want {

@@ -67,7 +67,7 @@ func (l *Lab) Issue(role, name string) string {
 	dir := l.Path("tls-" + role + "-" + name)
 	if _, err := os.Stat(dir); err != nil {
 		args := []string{"certs", "issue", role, name, "--ca-dir", l.Path("ca"), "--out", dir}
-		if role == "replica" && l.Old == l.New { // release 0.5.0 names no cell in a certificate
+		if role == "replica" && !l.isFifth {
 			args = append(args, "--cell", cellName)
 		}
 		l.Run(l.Old, args...)
@@ -140,7 +140,7 @@ func (l *Lab) StartHost(binary, name string, flags ...string) *Host {
 	return h
 }
 
-// StartBiller starts `tally` on a SQLite file, with a reader's certificate for a name.
+// StartBiller starts `tally` on a SQLite file, with a biller's certificate for a name.
 func (l *Lab) StartBiller(binary, name, db string, flags ...string) *Service {
 	return l.Start(binary, l.As("biller", name, append([]string{"tally", "--db", l.Path(db)}, flags...)...)...)
 }

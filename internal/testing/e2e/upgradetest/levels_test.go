@@ -37,27 +37,27 @@ func (l *Lab) recoverFirst(args ...string) {
 	})
 }
 
-func TestACellThatIsFoundedWithAnOldReplicaBeginsAtLevel2(t *testing.T) {
+func TestACellThatIsFoundedWithAnOldReplicaBeginsAtLevel3(t *testing.T) {
 	r := Build(t)
 	for name, replicas := range map[string][]string{"first": {r.Old, r.New, r.New}, "second": {r.New, r.Old, r.New}} {
 		t.Run("the old replica is "+name, func(t *testing.T) {
 			l := Found(t, r, replicas...)
 			l.StartHost(r.New, "h").save(plainEvent)
-			l.awaitStatus("Level 2; yet to state level 3: replica ")
+			l.awaitStatus("Level 3; yet to state level 4: replica ")
 			for i := range replicas {
 				l.RestartReplica(i, r.New)
 			}
-			l.awaitStatus("Level 2; `plimsoll cell upgrade` raises it to 3")
+			l.awaitStatus("Level 3; `plimsoll cell upgrade` raises it to 4")
 			l.Upgrade()
-			l.awaitStatus("Level 3 ")
-			if out := l.Run(r.New, l.AsOperator("cell", "upgrade")...); !strings.Contains(out, "already at level 3") {
+			l.awaitStatus("Level 4 ")
+			if out := l.Run(r.New, l.AsOperator("cell", "upgrade")...); !strings.Contains(out, "already at level 4") {
 				t.Errorf("a second upgrade prints %q", out)
 			}
 		})
 	}
 }
 
-func TestP3AnOldReplicaIsNotAdmittedAtLevel3(t *testing.T) {
+func TestP3AnOldReplicaIsNotAdmittedAtLevel4(t *testing.T) {
 	r := Build(t)
 	l := Found(t, r, r.New, r.New, r.New)
 	host, biller := l.StartHost(r.New, "h"), l.StartBiller(r.New, "billing", "bills.db")
@@ -65,9 +65,9 @@ func TestP3AnOldReplicaIsNotAdmittedAtLevel3(t *testing.T) {
 	l.awaitClose(biller)
 
 	l.Replicas[0].Restart(r.Old)
-	l.Replicas[0].Await("level 3")
+	l.Replicas[0].Await("level 4")
 	if l.Replicas[0].wait() == nil {
-		t.Error("the old release ran on a directory of level 3")
+		t.Error("the old release ran on a directory of level 4")
 	}
 	l.Replicas[0].Start(r.New) // the old release has done the directory no harm
 	l.AwaitServing(0)
@@ -75,7 +75,7 @@ func TestP3AnOldReplicaIsNotAdmittedAtLevel3(t *testing.T) {
 	l.EmptyReplica(0)
 	l.Replicas[0].Start(r.Old)
 	l.awaitStatus("it is not admitted, as its release is too old")
-	if _, err := l.Try(r.New, l.AsOperator("cell", "add", "--replica", l.Addrs[0])...); err == nil || !strings.Contains(err.Error(), l.Addrs[0]+" understands only level 2") {
+	if _, err := l.Try(r.New, l.AsOperator("cell", "add", "--replica", l.Addrs[0])...); err == nil || !strings.Contains(err.Error(), l.Addrs[0]+" understands only level 3") {
 		t.Errorf("cell add gives %v", err)
 	}
 	l.awaitClose(biller)
@@ -86,12 +86,12 @@ func TestP3AnOldReplicaIsNotAdmittedAtLevel3(t *testing.T) {
 	l.Run(r.New, l.AsOperator("cell", "remove", "--force", "--replica", l.Addrs[0])...)
 	l.awaitClose(biller)
 	l.Replicas[0].Restart(r.New)
-	testkit.Eventually(t, "the empty replica", func() bool { return l.Status(0).ReplicaLevel == 3 })
+	testkit.Eventually(t, "the empty replica", func() bool { return l.Status(0).ReplicaLevel == 4 })
 	l.Run(r.New, l.AsOperator("cell", "add", "--replica", l.Addrs[0])...)
-	l.awaitLevel(0, 3)
+	l.awaitLevel(0, 4)
 }
 
-func TestP7OldReadersStopAtLevel3AndOldAgentsGoOn(t *testing.T) {
+func TestP7OldReadersStopAtLevel4AndOldAgentsGoOn(t *testing.T) {
 	r := Build(t)
 	l := Found(t, r, r.Old)
 	old := l.StartHost(r.Old, "old")
@@ -110,29 +110,36 @@ func TestP7OldReadersStopAtLevel3AndOldAgentsGoOn(t *testing.T) {
 	old = l.StartHost(r.Old, "old")
 	old.save(plainEvent)
 	old.save(strings.Replace(plainEvent, "plain", "second", 1))
-	current := l.StartBiller(r.New, "current", "current.db")
+	current := l.StartBiller(r.New, "current", "current.db", "--second-db")
 	l.awaitClose(current)
 	if out := l.Run(r.New, l.AsOperator("read")...); strings.Count(testkit.WithoutNotes(out), "\n") != 2 {
 		t.Errorf("the cell has %s", out)
 	}
 
 	biller.Start(r.Old)
-	biller.Await("this reader knows only the rules of level 2")
+	biller.Await("this reader knows only the rules of level 3")
 	if billed := l.billed(r.Old, "bills.db"); billed != 10 {
-		t.Errorf("the old biller has billed %d, of which only 10 landed at level 2", billed)
+		t.Errorf("the old biller has billed %d, of which only 10 landed at level 3", billed)
 	}
 	biller.Kill()
 
 	l.StartHost(r.New, "new").save(usageEvent)
 	l.awaitClose(current)
-	if _, err := l.Try(r.Old, l.AsOperator("read")...); err == nil || !strings.Contains(err.Error(), "level 3") {
+	if _, err := l.Try(r.Old, l.AsOperator("read")...); err == nil || !strings.Contains(err.Error(), "level 4") {
 		t.Errorf("the old release reads the cell, with the error %v", err)
 	}
 	backup := fmt.Sprint("/v1/backup/log?first=1&last=", l.Status(0).AppliedIndex)
 	if err := l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, backup, nil, new([]byte)); cell.CodeOf(err) != cell.Level {
 		t.Errorf("a backup that states no level gets %v", err)
 	}
-	testkit.Check(t, l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, backup+"&level=3", nil, new([]byte)))
+	if err := l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, backup+"&level=3", nil, new([]byte)); cell.CodeOf(err) != cell.Level {
+		t.Errorf("a backup that states level 3 gets %v", err)
+	}
+	var page struct{ Events []struct{ ID string } } // level 4 has no new kind of event
+	if err := l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, "/v1/events?level=3&host=new", nil, &page); err != nil || len(page.Events) != 1 {
+		t.Errorf("a reader of JSON that states level 3 gets %+v, %v", page, err)
+	}
+	testkit.Check(t, l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, backup+"&level=4", nil, new([]byte)))
 
 	biller.Start(r.New)
 	l.awaitClose(biller)
@@ -163,10 +170,10 @@ func TestP7ARecoveredCellRegainsItsLevel(t *testing.T) {
 
 			l.Replicas[0].Start(r.New)
 			l.recoverFirst("--watermark", time.Now().UTC().Format(time.RFC3339Nano))
-			l.awaitLevel(0, 2)
+			l.awaitLevel(0, 3)
 			l.Replicas[0].Restart(r.Old)
 			if _, err := l.Try(r.New, l.AsOperator("cell", "recover", "--replica", l.Addrs[0], "--bills", l.Path("bills.db"))...); err == nil || !strings.Contains(err.Error(), "upgrade that replica") {
-				t.Errorf("bills of level 3, given to a survivor on the old release, get %v", err)
+				t.Errorf("bills of level 4, given to a survivor on the old release, get %v", err)
 			}
 			l.Replicas[0].Restart(r.New)
 			giveBills := func() { l.recoverFirst("--bills", l.Path("bills.db")) }
@@ -176,7 +183,7 @@ func TestP7ARecoveredCellRegainsItsLevel(t *testing.T) {
 				first, second = giveBills, startHost
 			}
 			first()
-			l.awaitLevel(0, 3)
+			l.awaitLevel(0, 4)
 			second()
 			host.save(strings.Replace(usageEvent, `"id":"usage"`, `"id":"later"`, 1))
 			l.recoverFirst("--confirm")

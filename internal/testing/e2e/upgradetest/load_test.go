@@ -146,6 +146,21 @@ func (l *Lab) awaitClose(biller *Service) {
 	})
 }
 
+// awaitProof waits until a database has billed all the events so far, even those of hosts that were passed.
+func (l *Lab) awaitProof(db string) {
+	l.Helper()
+	now := event.TimeOf(time.Now())
+	testkit.Eventually(l, "proven bills", func() bool {
+		var last struct {
+			CompleteThrough event.Time `json:"complete_through"`
+		}
+		for line := range strings.Lines(l.Run(l.New, "bills", "--json", "--windows", "--db", l.Path(db))) {
+			testkit.Check(l, json.Unmarshal([]byte(line), &last))
+		}
+		return last.CompleteThrough > now
+	})
+}
+
 // billed adds up the meter "n" in a database.
 func (l *Lab) billed(binary, db string) (total int) {
 	for line := range strings.Lines(l.Run(binary, "bills", "--json", "--db", l.Path(db))) {

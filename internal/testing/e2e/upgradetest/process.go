@@ -22,9 +22,9 @@ type Service struct {
 	wait func() error
 }
 
-// command adds the cell's name to --store for this checkout. Release 0.5.0 cannot parse one.
+// command adds the cell's name to --store.
 func (l *Lab) command(binary string, args []string) *exec.Cmd {
-	if at := slices.Index(args, "--store"); at >= 0 && binary == l.New {
+	if at := slices.Index(args, "--store"); at >= 0 && (binary == l.New || !l.isFifth) {
 		args = slices.Clone(args)
 		args[at+1] = cellName + "=" + args[at+1]
 	}

@@ -9,7 +9,10 @@ import (
 )
 
 // Releases is the paths of the two builds of the plimsoll command.
-type Releases struct{ Old, New string }
+type Releases struct {
+	Old, New string
+	isFifth  bool // Old is release 0.5.0, which takes no cell's name in --store or in a certificate
+}
 
 // Build returns the last release and this checkout. It needs the repository's history, and skips a short test.
 func Build(t testing.TB) Releases {

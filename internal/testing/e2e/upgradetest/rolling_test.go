@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	for i := range *hostCount {
 		hosts = append(hosts, l.StartHost(r.Old, fmt.Sprint("h", i)))
 	}
-	biller := l.StartBiller(r.Old, "billing", "bills.db")
+	biller := l.StartBiller(r.Old, "billing", "bills.db", "--close-at", "cutoff")
 	archive := "file://" + l.Path("archive")
 	archiver := l.Start(r.Old, l.As("reader", "archive", "archive", "--to", archive)...)
 	archiver.Await("archived a window")
@@ -40,17 +41,17 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	l.awaitClose(biller)
 	steps := &steps{lab: l, biller: biller}
 	steps.take("nothing, while the load settles", func() {})
-	steps.take("nothing, on 0.5.0", func() {})
+	steps.take("nothing, on 0.6.0", func() {})
 
 	steps.take("the first replica", func() { l.RestartReplica(0, r.New) })
 	l.wantUpgradeRefused(l.Addrs[1], l.Addrs[2])
-	steps.take("that replica, back to 0.5.0 and forward again", func() {
+	steps.take("that replica, back to 0.6.0 and forward again", func() {
 		l.RestartReplica(0, r.Old)
 		l.RestartReplica(0, r.New)
 	})
 	steps.take("the second replica", func() { l.RestartReplica(1, r.New) })
 	l.wantUpgradeRefused(l.Addrs[2])
-	steps.take("an empty replica of 0.5.0, which copies the log from the new ones", func() {
+	steps.take("an empty replica of 0.6.0, which copies the log from the new ones", func() {
 		l.EmptyReplica(2)
 		l.Replicas[2].Start(r.Old)
 		l.AwaitServing(2)
@@ -59,11 +60,22 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	l.wantUpgradeRefused("reader archive", "reader billing")
 
 	steps.take("the archiver", func() { archiver.Restart(r.New) })
-	steps.take("the biller", func() { biller.Restart(r.New) })
+	steps.take("the biller, while a host is passed", func() {
+		hosts[1].signal(syscall.SIGSTOP)
+		l.awaitClose(biller)
+		biller.Restart(r.New)
+		l.awaitClose(biller)
+		hosts[1].signal(syscall.SIGCONT)
+	})
 	steps.take("an agent that comes early", func() { hosts[0].Restart(r.New) })
+	steps.take("that agent, back to 0.6.0 and forward again", func() {
+		hosts[0].Restart(r.Old)
+		l.awaitClose(biller)
+		hosts[0].Restart(r.New)
+	})
 	hosts[0].save(usageEvent)
 	steps.take("cell upgrade", l.Upgrade)
-	steps.take("an agent of 0.5.0, which restarts at the new level", func() { hosts[1].Restart(r.Old) })
+	steps.take("an agent of 0.6.0, which restarts at the new level", func() { hosts[1].Restart(r.Old) })
 	restarts := make([]time.Duration, len(hosts))
 	steps.take("the agents, a tenth at a time", func() {
 		for some := range slices.Chunk(hosts[1:], (len(hosts)+9)/10) {
@@ -78,8 +90,8 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	steps.take("nothing, on the new release", func() {})
 
 	saved := load.total() + 1
-	l.awaitClose(biller)
-	if byLevel := load.checkLanded(); byLevel[cell.SecondLevel] == 0 || byLevel[cell.ThirdLevel] == 0 {
+	l.awaitProof("bills.db")
+	if byLevel := load.checkLanded(); byLevel[cell.ThirdLevel] == 0 || byLevel[cell.FourthLevel] == 0 {
 		t.Errorf("the events by their level are %v", byLevel)
 	}
 	if billed := l.billed(r.New, "bills.db"); billed != saved {
@@ -118,13 +130,42 @@ func TestP1AnAgentThatIsUpgradedBeforeItsCellLosesNothing(t *testing.T) {
 	steps.report()
 }
 
-// foundAtFirstLevel makes a cell of three new replicas that is as release 0.3 left its cells.
-func foundAtFirstLevel(t *testing.T, r Releases) *Lab {
-	l := startReplicas(t, r, []string{r.New, r.New, r.New})
+// The operator of 0.6.0 has never run `cell upgrade`. Asking for it too early must raise the cell to no level.
+func TestBug5300ACellOfTheLastReleaseAtLevel2GoesStraightToLevel4(t *testing.T) {
+	r := Build(t)
+	l := foundAt(t, r, r.Old, cell.SecondLevel)
+	hosts := []*Host{l.StartHost(r.Old, "early"), l.StartHost(r.Old, "late")}
+	biller := l.StartBiller(r.Old, "billing", "bills.db")
+	load := startLoad(l, hosts, *rate)
+	l.awaitClose(biller)
+	l.wantUpgradeRefused(l.Addrs...)
+	steps := &steps{lab: l, biller: biller}
+	for _, binary := range []string{r.New, r.Old, r.New} {
+		steps.take("an agent", func() { hosts[0].Restart(binary) })
+	}
+	for i := range l.Replicas {
+		steps.take("a replica", func() { l.RestartReplica(i, r.New) })
+	}
+	steps.take("the biller", func() { biller.Restart(r.New) })
+	steps.take("cell upgrade", l.Upgrade)
+
+	saved := load.total()
+	l.awaitClose(biller)
+	if byLevel := load.checkLanded(); len(byLevel) != 2 || byLevel[cell.SecondLevel] == 0 || byLevel[cell.FourthLevel] == 0 {
+		t.Errorf("the events by their level are %v", byLevel)
+	}
+	if billed := l.billed(r.New, "bills.db"); billed != saved {
+		t.Errorf("%d events were saved, and %d billed", saved, billed)
+	}
+}
+
+// foundAt makes a cell of three replicas of a release, at the level at which an earlier release left its cells.
+func foundAt(t *testing.T, r Releases, binary string, level int) *Lab {
+	l := startReplicas(t, r, []string{binary, binary, binary})
 	founding := consensus.Founding{Name: cellName, Window: time.Second, Members: make([]consensus.Member, len(l.Addrs))}
 	for i, addr := range l.Addrs {
 		testkit.Check(t, replica.Ask(testkit.Context(t), l.Net, addr, http.MethodGet, "/v1/cell/member", nil, &founding.Members[i]))
-		founding.Members[i].Level = cell.FirstLevel
+		founding.Members[i].Level = level
 	}
 	testkit.Check(t, replica.Ask(testkit.Context(t), l.Net, l.Addrs[0], http.MethodPost, "/v1/cell/init", founding, nil))
 	for i := range l.Replicas {
@@ -135,7 +176,7 @@ func foundAtFirstLevel(t *testing.T, r Releases) *Lab {
 
 func TestACellOfLevel1RefusesUsageUntilItIsUpgraded(t *testing.T) {
 	r := Build(t)
-	l := foundAtFirstLevel(t, r)
+	l := foundAt(t, r, r.New, cell.FirstLevel)
 	host, biller := l.StartHost(r.New, "h"), l.StartBiller(r.New, "billing", "bills.db")
 	host.save(plainEvent)
 	l.awaitClose(biller)
@@ -143,13 +184,15 @@ func TestACellOfLevel1RefusesUsageUntilItIsUpgraded(t *testing.T) {
 		t.Fatalf("a usage event gets %v", err)
 	}
 	l.Upgrade()
-	l.awaitLevel(0, cell.ThirdLevel)
+	l.awaitLevel(0, cell.HighestLevel)
 	host.save(usageEvent) // with no restart, and no new connection
 	l.awaitClose(biller)
 	if billed := l.billed(r.New, "bills.db"); billed != 11 {
 		t.Errorf("the biller has billed %d of 11", billed)
 	}
 }
+
+func (h *Host) signal(s syscall.Signal) { testkit.Check(h.lab, h.cmd.Process.Signal(s)) }
 
 // timeRestart returns how long the agent was away from its cell.
 func (h *Host) timeRestart(binary string) time.Duration {
@@ -167,7 +210,7 @@ func (l *Lab) wantUpgradeRefused(culprits ...string) {
 	l.Helper()
 	_, err := l.Try(l.New, l.AsOperator("cell", "upgrade")...)
 	for _, culprit := range culprits {
-		if err == nil || !strings.Contains(err.Error(), culprit+" has not stated level 3") {
+		if err == nil || !strings.Contains(err.Error(), culprit+" has not stated level 4") {
 			l.Fatalf("the upgrade was not refused for %s: %v", culprit, err)
 		}
 	}

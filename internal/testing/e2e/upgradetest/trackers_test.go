@@ -26,6 +26,11 @@ import (
 
 type object = map[string]any
 
+// fromFifth is for the journals and logs that release 0.5.0 has stored, whose ids a history can still need.
+func fromFifth(t *testing.T) Releases {
+	return Releases{Old: testkit.FifthRelease(t), New: testkit.Binary(t), isFifth: true}
+}
+
 func (h *Host) callTracker(l *Lab, method, path string, body object) error {
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", h.Socket)
@@ -112,9 +117,9 @@ func (l *Lab) landedCalls() (calls map[string]int64) {
 	return calls
 }
 
-// An agent of release 0.5.0 saves most of a history. The next release is given all of it, twice, on that journal or on a new one.
+// An agent of release 0.5.0 saves most of a history. This release is given all of it, twice, on that journal or on a new one.
 func TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory(t *testing.T) {
-	r := Build(t)
+	r := fromFifth(t)
 	for _, how := range []string{"in place", "on a new journal", "on a new journal, with local ids"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
@@ -180,9 +185,9 @@ func TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory(t *testing.T) {
 	}
 }
 
-// Release 0.5.0 saved a meter after a backup. The next release starts on that backup while it is cut off, and is given the meter again.
+// Release 0.5.0 saved a meter after a backup. This release starts on that backup while it is cut off, and is given the meter again.
 func TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease(t *testing.T) {
-	r := Build(t)
+	r := fromFifth(t)
 	l := Found(t, r, r.Old)
 	l.RestartReplica(0, r.New)
 	l.Upgrade()
@@ -237,7 +242,7 @@ func TestBug3647ANewJournalMarksAMeterThatItCannotTellFromAnEqualOne(t *testing.
 // upgradeWithUnconfirmedMeters has workers record equal meters with no id in one microsecond. Release 0.5.0 confirms all but
 // the last, so the history has only that. It returns the sandboxes whose calls are wrong, and those with a mark.
 func upgradeWithUnconfirmedMeters(t *testing.T, newJournal bool) (wrong, marked []string) {
-	r := Build(t)
+	r := fromFifth(t)
 	l := Found(t, r, r.Old)
 	h := l.StartHost(r.Old, "h")
 	put := func(token string, body object) {
