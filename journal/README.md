@@ -13,6 +13,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [305](305-levels.md): A cell's level lets two releases run side by side.
 - [1380](1380-one-release-runs-beside-this.md): Only the last release runs beside this one.
 - [2090](2090-the-features-that-were-taken-out.md): Which unreleased features were taken out of 0.7.0, and by which commits.
+- [2100](2100-level-4-and-database-8.md): What waits for level 4 and database 8, and what 0.6.0 may ignore.
 - [340](340-a-manual-sorted-by-reader.md): Where each kind of fact goes in the manual.
 
 ## The journal and its disk

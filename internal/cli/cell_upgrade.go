@@ -16,22 +16,27 @@ func (cmd *cellUpgradeCmd) Run(ctx context.Context, c *console) error {
 	if err := cmd.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return err
 	}
+	if status.Level < cell.HighestLevel { // an old leader would raise the cell to its own highest level, for good
+		if err := cmd.refuseOldReplicas(ctx, c, status.Level); err != nil {
+			return err
+		}
+	}
 	var upgrade cell.Upgrade
 	switch err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/upgrade", nil, &upgrade); {
 	case err != nil:
 		return err
-	case upgrade.Level < cell.HighestLevel: // the leader knows no higher one
-		return cmd.nameOldReplicas(ctx, c, upgrade.Level)
+	case upgrade.Level < cell.HighestLevel:
+		return cell.Errorf(cell.Conflict, "the cell is at level %d, the highest that its leader knew: run this again", upgrade.Level)
 	case upgrade.From == upgrade.Level:
 		_, err = fmt.Fprintf(c.Out, "Cell %s is already at level %d.\n", status.Cell, upgrade.Level)
 		return err
 	}
-	_, err := fmt.Fprintf(c.Out, "Cell %s is at level %d, for good. Upgrade the agents next, and then the daemons' client libraries.\n", status.Cell, upgrade.Level)
+	_, err := fmt.Fprintf(c.Out, "Cell %s is at level %d, for good. Upgrade the agents next.\n", status.Cell, upgrade.Level)
 	return err
 }
 
-// nameOldReplicas explains why a cell stays at a level.
-func (cmd *cellUpgradeCmd) nameOldReplicas(ctx context.Context, c *console, level int) error {
+// refuseOldReplicas names any that keep a cell at its level.
+func (cmd *cellUpgradeCmd) refuseOldReplicas(ctx context.Context, c *console, level int) error {
 	var all struct{ Replicas []cell.Status }
 	if err := cmd.call(ctx, c, http.MethodGet, "/v1/replicas", nil, &all); err != nil {
 		return err
@@ -43,7 +48,7 @@ func (cmd *cellUpgradeCmd) nameOldReplicas(ctx context.Context, c *console, leve
 		}
 	}
 	if len(obstacles) == 0 {
-		return cell.Errorf(cell.Conflict, "the cell stays at level %d, the highest that its leader knew: run this again", level)
+		return nil
 	}
 	return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", level, strings.Join(obstacles, "; "))
 }

@@ -357,21 +357,9 @@ func (p *Producer) receive(ctx context.Context, s *session, timeout time.Duratio
 		p.locked(func() { err = cmp.Or(s.failure, fmt.Errorf("no word from the store: %w", err)) })
 		return err
 	}
-	p.nameCell(ctx, down.Refusal)
 	p.hearing.Lock()
 	defer p.hearing.Unlock()
 	return p.hear(ctx, s, &down)
-}
-
-// nameCell completes the refusal of a replica of release 0.5.0, which gives its cell's name only in its status.
-func (p *Producer) nameCell(ctx context.Context, refusal *wire.Refusal) {
-	if refusal.GetCellId() == 0 || refusal.Cell != "" {
-		return
-	}
-	var asks bool
-	if p.locked(func() { asks = p.shipper.Asks() }); asks {
-		refusal.Cell = cellclient.Statuses(ctx, p.cfg.Net, refusal.CellId, []string{p.lastGreeting.Load().Addr})[0].Cell
-	}
 }
 
 // hear hands the shipper a message from either path. The caller holds p.hearing.

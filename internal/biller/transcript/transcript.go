@@ -19,7 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// A file's pages are numbered from 0. Numbers are varints, and a text is a length and bytes. Release 0.5 wrote no
+// A file's pages are numbered from 0. Numbers are varints, and a text is a length and bytes. Releases 0.5 and 0.6 wrote no
 // reached, and whole blocks, as a tail has.
 //
 //	page     [reached] | any number of: batch

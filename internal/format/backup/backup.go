@@ -57,7 +57,7 @@ type Checkpoint struct {
 	Unsealed uint64 `json:"unsealed"` // no earlier entry has an event of an unsealed window
 	// Recent is the first that the archive should keep if there were no readers. Releases up to 0.4.0 do not give it.
 	Recent uint64 `json:"recent,omitzero"`
-	// Archivers has, by the name of each archiver's position, the first entry whose definitions it needs. Releases up to 0.5.0 do not give it.
+	// Archivers has, by the name of each archiver's position, the first entry whose definitions it needs. Releases up to 0.6.0 do not give it.
 	Archivers map[string]uint64 `json:"archivers,omitempty"`
 
 	// Charter and State are in the formats of package consensus.

@@ -135,7 +135,7 @@ type Entry struct {
 	Cuts *Cuts `protobuf:"bytes,30,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	// After a recovery: the runs of each batch whose events the earlier life may have billed. The first span begins with the batch.
 	Resent []*Naming `protobuf:"bytes,31,rep,name=resent,proto3" json:"resent,omitempty"`
-	// From level 3: no numbered block of this entry, or of any later one, needs a definition from more than so many entries before this one.
+	// From level 4: no numbered block of this entry, or of any later one, needs a definition from more than so many entries before this one.
 	Lookback      uint64 `protobuf:"varint,40,opt,name=lookback,proto3" json:"lookback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

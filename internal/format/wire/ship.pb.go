@@ -1207,7 +1207,7 @@ type Down struct {
 	Term         uint64        `protobuf:"varint,25,opt,name=term,proto3" json:"term,omitempty"`                // with each standing: the leader's Raft term
 	Announcement *Announcement `protobuf:"bytes,26,opt,name=announcement,proto3" json:"announcement,omitempty"` // alone, on an idle connection whose host listens
 	Unheard      bool          `protobuf:"varint,27,opt,name=unheard,proto3" json:"unheard,omitempty"`          // the leader is listening, and nothing has come on this connection for a while
-	// With each standing, from level 3: how long the host may number its sandboxes in one generation. If it is zero, the host numbers none.
+	// With each standing, from level 4: how long the host may number its sandboxes in one generation. If it is zero, the host numbers none.
 	GenerationMs  uint32    `protobuf:"varint,13,opt,name=generation_ms,json=generationMs,proto3" json:"generation_ms,omitempty"`
 	Relaying      *Relaying `protobuf:"bytes,11,opt,name=relaying,proto3" json:"relaying,omitempty"`
 	Relayed       *Relayed  `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"` // alone, on an idle connection on which the host has sent one
@@ -2494,7 +2494,7 @@ type Refusal struct {
 	Replicas      []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	CellId        uint64                 `protobuf:"fixed64,20,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero from an empty replica. A host heeds only its own cell's refusals.
 	Findings      *Findings              `protobuf:"bytes,8,opt,name=findings,proto3" json:"findings,omitempty"`              // with REFUSAL_RENUMBER
-	Cell          string                 `protobuf:"bytes,22,opt,name=cell,proto3" json:"cell,omitempty"`                     // its name; release 0.5.0 leaves it out
+	Cell          string                 `protobuf:"bytes,22,opt,name=cell,proto3" json:"cell,omitempty"`                     // its name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -104,7 +104,7 @@ func (r *Registrar) Decide(d *draft.Draft, hello *wire.Hello, by string) (Seat, 
 func CheckHello(h *wire.Hello, id consensus.Identity) error {
 	switch {
 	case h.Version < wire.ShipVersion || release.TooOld(h.AgentVersion):
-		return errors.New("the host runs a release before 0.5.0: upgrade the host to 0.5.0 first; its journal keeps its events meanwhile")
+		return errors.New("the host runs a release before 0.6.0: upgrade the host; its journal keeps its events meanwhile")
 	case h.Version > wire.ShipVersion:
 		return fmt.Errorf("the host speaks protocol version %d, and this replica version %d: upgrade the replicas first", h.Version, wire.ShipVersion)
 	case len(h.Epochs) == 0:

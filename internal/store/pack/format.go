@@ -1,4 +1,4 @@
-// Package pack reads the packed segments that releases up to 0.5 wrote. Such a segment has each producer's small
+// Package pack reads the packed segments that releases up to 0.6 wrote. Such a segment has each producer's small
 // batches joined into large blocks. Every entry comes back with its events, so cursors hold.
 //
 //	packed    = version (1 byte) | sized(zstd(stream)) for each stream | producers | exceptions

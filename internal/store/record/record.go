@@ -38,7 +38,7 @@ const (
 	Clock
 	Copies
 	Abridged // a Raft message that leaves blocks out
-	_        // release 0.5 sends these two only to a leader that has offered packed files
+	_        // release 0.6 sends these two only to a leader that has offered packed files
 	_
 	GivenUp
 	WantAnchor

@@ -32,7 +32,7 @@
 // Form 4 is an oldest segment of records whose first entries, as many as its length, have been dropped.
 // The file may have a hole in their place.
 //
-// Only releases up to 0.5 wrote packed files and volumes.
+// Only releases up to 0.6 wrote packed files and volumes.
 //
 // FIRST-ID.pack is a closed segment in a denser form, which the caller defines.
 //

@@ -1,4 +1,4 @@
-// Package volume reads the volumes that releases 0.4 and 0.5 wrote. A volume has log entries with their shapes replaced by
+// Package volume reads the volumes that releases 0.4 to 0.6 wrote. A volume has log entries with their shapes replaced by
 // numbers, which one table explains. Every entry comes back with blocks that stand alone, and differs from the original
 // only in that the shapes of its blocks are not compressed. See journal/424-numbered-shapes.md.
 //

@@ -125,7 +125,7 @@ func (c *Client) probe(ctx context.Context, addr string) (roster.Answer, error) 
 		return roster.Answer{}, err
 	}
 	if status.Cell != "" && (status.ReplicaLevel == 0 || release.TooOld(status.Version)) { // it may ignore a part of a request
-		return roster.Answer{}, cell.Errorf(cell.Level, "replica %s runs a release before 0.5.0: upgrade the cell to 0.5.0 first, with that release's commands", addr)
+		return roster.Answer{}, cell.Errorf(cell.Level, "replica %s runs a release before 0.6.0: upgrade the cell to 0.6.0 first, with that release's commands", addr)
 	}
 	return roster.Answer{Cell: status.CellID, Name: status.Cell, Members: status.Replicas}, nil
 }

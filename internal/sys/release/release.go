@@ -25,8 +25,8 @@ func Version() string {
 	return info.Main.Version
 }
 
-var beforeFifth = regexp.MustCompile(`^v?0\.[1-4]\.`)
+var beforeSixth = regexp.MustCompile(`^v?0\.[1-5]\.`)
 
-// TooOld reports whether a peer's Version is that of a release before 0.5.0, which cannot run beside this one.
+// TooOld reports whether a peer's Version is that of a release before 0.6.0, which cannot run beside this one.
 // A build from a checkout names no release, and passes.
-func TooOld(version string) bool { return beforeFifth.MatchString(version) }
+func TooOld(version string) bool { return beforeSixth.MatchString(version) }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
@@ -15,11 +16,10 @@ import (
 )
 
 const (
-	// level2Version of the state is the newest that release 0.5 reads.
-	level2Version = 4
-	// NewestVersion is for a journal that knows its cell at level 3. A release that cannot decode an event of that level
-	// would take its record for damage.
-	NewestVersion = 5
+	// level3Version of the state is the newest that release 0.6 reads. Release 0.5 refuses it, and would save a tracker's changes again.
+	level3Version = 5
+	// NewestVersion is for a journal that knows its cell at level 4, and so may have what release 0.6 would misread.
+	NewestVersion = 6
 )
 
 // Files names the two copies of the state, since without a state no event could land. The first is never the older.
@@ -144,10 +144,10 @@ type Verified struct {
 
 // Encode returns the content of a state file.
 func Encode(s State) []byte {
-	if s.Level.Level() >= level.Named {
+	if s.Level.Level() >= cell.FourthLevel {
 		return frames.EncodeAs(NewestVersion, s)
 	}
-	return frames.EncodeAs(level2Version, s)
+	return frames.EncodeAs(level3Version, s)
 }
 
 // Read returns the state, and whether both copies hold it.
