@@ -253,10 +253,7 @@ func (w *worker) billShard() {
 		w.collect(g)
 		sb := &w.newcomer
 		sb.Reset()
-		sb.Key, sb.Tenant, sb.Whole, sb.Horizon = g.key, g.tenant, whole, w.Start
-		if w.book.UpgradedCells > 0 {
-			sb.Horizon = max(w.Start, w.book.Since+state.Margin) // summaries reach up to the upgrade
-		}
+		sb.Key, sb.Tenant, sb.Whole, sb.Horizon = g.key, g.tenant, whole, w.book.firstHorizon(w.Start)
 		if len(w.named) > 0 {
 			w.takeUnnamed(sb)
 		}

@@ -21,7 +21,8 @@ type agedBook struct {
 	now, sealed event.Time
 	minute      int
 	script      minuteScript
-	namesakes   int // tenants beside t, which have the same events
+	lag         time.Duration // by which its events are reported late
+	namesakes   int           // tenants beside t, which have the same events
 	seqs        map[agedHost]event.Seq
 	batches     []billing.Batch
 	pages       countedPages
@@ -85,7 +86,7 @@ func (a *agedBook) skip(days int) {
 // live bills so many minutes as they pass.
 func (a *agedBook) live(t testing.TB, minutes int) {
 	for range minutes {
-		a.add(a.now)
+		a.add(a.now.Add(-a.lag))
 		testkit.Must(a.folder.Fold(a.batches, a.now))
 		a.batches = nil
 		for _, second := range []int{35, 55, 59, 60} {

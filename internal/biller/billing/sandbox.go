@@ -215,6 +215,9 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	for i := 0; i < len(after.Undated) && sb.Phase != state.Running; i++ {
 		sb.Settled = max(sb.Settled, after.Undated[i].Due+1)
 	}
+	if !hasPutAway(sb) { // it has all its steps, so only what it puts away from now on can be needed
+		sb.Horizon = min(sb.Horizon, w.book.firstHorizon(last.Place))
+	}
 	name := nameOf(sb, arrivals)
 	if w.keepLastLives(sb, name) {
 		return true
@@ -226,18 +229,30 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	if sb.NameBytes == 0 && name != "" {
 		sb.SetText(name, sb.Older())
 	}
-	w.keepSteps(sb, after)
+	next := w.End
+	if len(arrivals) > 0 && last.Place < w.Start {
+		next = last.Place // its host is behind, and goes on from here
+	}
+	w.keepSteps(sb, after, next)
 	sb.Renewable = isRenewable(sb)
 	return true
 }
 
-// keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest.
-func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict) {
+// firstHorizon returns the Horizon of a sandbox that has put nothing away from a time on.
+func (b *Book) firstHorizon(from event.Time) event.Time {
+	if b.UpgradedCells > 0 {
+		return max(from, b.Since+state.Margin) // summaries reach up to the upgrade
+	}
+	return from
+}
+
+// keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest. Its next event is expected from next on.
+func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict, next event.Time) {
 	steps, end, last := w.steps, len(w.steps)-1, &verdict.Last
 	if end >= manySteps && !w.shard.Unnamed && max(sb.Due, verdict.Awaited) < w.End {
 		bygones, found := w.after.FindIdleMeters(steps)
 		if !found {
-			bygones, found = w.after.FindBygones(steps, w.End)
+			bygones, found = w.after.FindBygones(steps, next)
 		}
 		if found {
 			w.putAwayBygones(sb, &bygones)
@@ -247,7 +262,7 @@ func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict) {
 	steps[last.Step], steps[end] = steps[end], steps[last.Step]
 	tail := &steps[end]
 	standsIn := end == 1 && steps[0].Flags&rules.StandIn != 0
-	if end == 0 || standsIn || !last.Apart || w.shard.Unnamed || tail.Seq == 0 || tail.Place+state.Margin > w.End || sb.Due >= w.End {
+	if end == 0 || standsIn || !last.Apart || w.shard.Unnamed || tail.Seq == 0 || tail.Place+state.Margin > next || sb.Due >= w.End {
 		sb.SetSteps(steps)
 		return
 	}
