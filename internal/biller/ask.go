@@ -15,7 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// patience is how long the database has for a request, at first. It doubles when that is too short.
+// patience is how long a request to the database may go without progress, at first. It doubles when that is too short.
 const patience = time.Minute
 
 // ask makes a request of the database until it gets an answer, or ctx ends.
@@ -32,10 +32,7 @@ func (b *biller) ask(ctx context.Context, request func(context.Context) error) e
 func (b *biller) askWhile(ctx context.Context, request func(context.Context) error, mayPass func(error) bool) error {
 	const firstPause, longestPause = 20 * time.Millisecond, time.Second
 	for pause, limit := firstPause, b.patience; ; pause = min(2*pause, longestPause) {
-		try, cancel := context.WithTimeout(ctx, limit)
-		err := request(try)
-		late := try.Err() != nil
-		cancel()
+		late, err := tryWithin(ctx, limit, request)
 		if err == nil || ctx.Err() != nil || !late && !mayPass(err) {
 			return err
 		}
@@ -46,6 +43,43 @@ func (b *biller) askWhile(ctx context.Context, request func(context.Context) err
 			b.Log.Warn("the billing database has failed; trying again", "error", err)
 		}
 		clock.Sleep(ctx, pause)
+	}
+}
+
+// tryWithin makes a request, and ends it once it has made no progress for some time.
+func tryWithin(ctx context.Context, limit time.Duration, request func(context.Context) error) (late bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	t := tryTimer{time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) }), limit}
+	defer t.Stop()
+	err = request(context.WithValue(ctx, tryTimer{}, t))
+	if late = ctx.Err() != nil; late && errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return late, err
+}
+
+// tryTimer ends a try. Its zero value is its key in the try's context.
+type tryTimer struct {
+	*time.Timer
+	limit time.Duration
+}
+
+// timerOf takes the context that ask gives to a request.
+func timerOf(try context.Context) tryTimer { return try.Value(tryTimer{}).(tryTimer) }
+
+// restart notes progress.
+func (t tryTimer) restart() { t.Reset(t.limit) }
+
+// untimed stops a try's timer for a wait on other requests, which have their own. It passes nil on.
+func untimed(wait func(try context.Context) error) func(context.Context) error {
+	if wait == nil {
+		return nil
+	}
+	return func(try context.Context) error {
+		timerOf(try).Stop()
+		defer timerOf(try).restart()
+		return wait(try)
 	}
 }
 

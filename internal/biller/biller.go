@@ -164,6 +164,7 @@ type biller struct {
 
 	failedAfter event.Time                    // see closing.retryForUnkept
 	hasRival    bool                          // whether another biller has ever overtaken this one
+	lostCloses  int                           // how often one has done so while it was closing, since a window or a part last closed
 	watermark   event.Time                    // the highest given to OnWatermark
 	quietFrom   time.Time                     // when it last rose, or a stall was last logged
 	warnedAt    time.Time                     // of memory
@@ -283,6 +284,9 @@ var errReread = errors.New("lost the position in a cell")
 
 // noteClosed takes in how far a session has come.
 func (b *biller) noteClosed(session *billdb.Session) {
+	if !b.closed.Includes(session.Closed()) {
+		b.lostCloses = 0
+	}
 	b.closed = session.Closed()
 	b.lastCommit = max(b.lastCommit, b.closed.Commit)
 	b.reached.Store(new(b.closed))

@@ -42,6 +42,7 @@ type closing struct {
 	// last is the latest checkpoint that the writer has been given, or that the database has. No earlier one may replace it.
 	last        *core.Checkpoint
 	unkept      unkept
+	unkeptFor   time.Duration // that billing has taken, since a checkpoint or a transcript last ended with a window
 	unkeptParts unkept
 	partsDueAt  time.Time     // when those stop waiting for more
 	savingTook  time.Duration // the last checkpoint
@@ -108,6 +109,7 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 }
 
 func (c *closing) take(ctx context.Context, j job) error {
+	defer c.writer.labour.bill()()
 	c.atLeisure.Store(false)
 	if c.unkeptParts.windows > 0 && (j.part == nil || j.part.Start() < c.unkeptParts.through) { // it cannot share their commit
 		if err := c.checkpoint(); err != nil {
@@ -140,6 +142,8 @@ func (c *closing) take(ctx context.Context, j job) error {
 	c.unclosed.Add(-1)
 	signal(c.freed)
 	c.unsaved, c.billedAt, c.billingTook = true, time.Now(), time.Since(began)
+	c.unkeptFor += c.billingTook
+	c.writer.labour.advance()
 	c.checkMemory(c.closer.Book())
 	if outcome.First != nil {
 		err = c.commitFirst(ctx, outcome.First)
@@ -175,7 +179,7 @@ func (c *closing) commitFirst(ctx context.Context, first *core.Checkpoint) error
 		return core.ErrOutdated
 	}
 	c.last = first
-	c.writer.stageCheckpoint(first)
+	c.writer.stageCheckpoint(first, true)
 	return c.writer.awaitStaged()
 }
 
@@ -186,7 +190,7 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 	}
 	fresh, repeated := c.closer.Admit(part)
 	if fresh != nil && fresh.Closed == nil {
-		return c.commitWindow(fresh)
+		return c.commitWindow(ctx, fresh)
 	}
 	if fresh != nil {
 		return c.commitEarly(fresh)
@@ -216,6 +220,9 @@ func (c *closing) keepUp() error {
 	if c.standby != nil {
 		return c.keepWatch()
 	}
+	if len(c.jobs) == 0 && c.wantsSave.Swap(false) && c.unsaved { // hushed or not: a window cannot close without the silent cell
+		return c.checkpoint()
+	}
 	if idle && c.needsRoom.Load() && !c.writer.hasStaged() && c.writer.baseLags.Load() {
 		if closed := event.Time(c.published.Load()); book.AsOf > closed {
 			return errMakeRoom
@@ -228,7 +235,7 @@ func (c *closing) keepUp() error {
 	if hushed {
 		return nil
 	}
-	if c.unsaved && c.checkpointDue(now, idle) {
+	if saving, _ := c.writer.isSaving(); c.unsaved && !saving && c.checkpointDue(now, idle) {
 		if err := c.checkpoint(); err != nil {
 			return err
 		}
@@ -254,7 +261,7 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
 	// Catching up may have passed hours in little time. Two billers restart each other too often to find themselves level.
 	stale := (c.level.Load() || c.hasRival) && c.closer.Book().AsOf >= c.staleAt
-	return c.wantsSave.Swap(false) || stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
+	return stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
 }
 
 // guardsClose reports whether the book should be saved now, before a window ends. That is needed if the transcript begins after
@@ -290,7 +297,8 @@ func (c *closing) checkpoint() error {
 		}
 		return nil
 	}
-	began := time.Now()
+	defer c.writer.labour.bill()()
+	began, awaited := time.Now(), c.unkept.windows+c.unkeptParts.windows > 0
 	c.atLeisure.Store(false)
 	checkpoint, written, err := c.closer.Checkpoint()
 	if err != nil {
@@ -300,7 +308,9 @@ func (c *closing) checkpoint() error {
 	c.noteSaved(written)
 	c.last, c.unkept, c.unkeptParts, c.savingTook = checkpoint, unkept{}, unkept{}, time.Since(began)
 	c.poured.Store(0)
-	c.writer.stageCheckpoint(checkpoint)
+	if c.writer.stageCheckpoint(checkpoint, awaited); awaited {
+		c.unkeptFor = 0
+	}
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // A cell may be destroyed at any moment, and later windows depend on what the closed ones have read. So each commit of
@@ -49,12 +50,12 @@ func (u *unkept) add(window *core.Window) {
 func (u *unkept) hasRoom() bool { return u.windows < windowsPerCommit && u.lines < linesPerCommit }
 
 // commitWindow gives the writer a whole window, and what keeps its events.
-func (c *closing) commitWindow(window *core.Window) error {
+func (c *closing) commitWindow(ctx context.Context, window *core.Window) error {
 	if c.neverSaves {
 		return c.writer.commit(window, nil)
 	}
 	if ending := c.flushTranscript(window); ending != nil {
-		c.last = c.last.Extended(ending)
+		c.last, c.unkeptFor = c.last.Extended(ending), 0
 		c.planSave()
 		return c.writer.commit(window, ending)
 	}
@@ -63,10 +64,28 @@ func (c *closing) commitWindow(window *core.Window) error {
 	}
 	c.unkept.add(window)
 	c.tendTranscript() // so that the next window's is written during the save
-	if err := c.writer.commit(window, nil); err != nil || c.maySaveLater() {
+	c.pouring.Lock()
+	c.writer.trimTranscript()
+	c.pouring.Unlock()
+	if err := c.writer.commit(window, nil); err != nil {
 		return err
 	}
-	return c.checkpoint()
+	return c.saveUnkept(ctx)
+}
+
+// saveUnkept saves the book for the windows that wait, unless the next one can share that save. They wait for it only while
+// a save would take much of the time, or while the database is busy with that of earlier windows. More saves would only queue there.
+func (c *closing) saveUnkept(ctx context.Context) error {
+	const leastWait, savesPerWait, step = 5 * time.Second, 8, 10 * time.Millisecond
+	for {
+		_, queued := c.writer.isSaving()
+		if c.nextMayShare() && (queued || c.unkeptFor < max(leastWait, savesPerWait*c.savingTook)) {
+			return nil
+		}
+		if !queued || !clock.Sleep(ctx, step) {
+			return c.checkpoint()
+		}
+	}
 }
 
 // planSave has the book saved after the close that is under way, if the transcript is long, or if a large book would be due
@@ -79,8 +98,8 @@ func (c *closing) planSave() {
 	}
 }
 
-// maySaveLater reports whether the next window is ready to be billed, and can share a commit with those that wait.
-func (c *closing) maySaveLater() bool {
+// nextMayShare reports whether the next window is ready to be billed, and can share a commit with those that wait.
+func (c *closing) nextMayShare() bool {
 	book := c.closer.Book()
 	return event.Time(c.queuedThrough.Load()) > book.AsOf && !c.hasPart.Load() && c.unkept.hasRoom() &&
 		book.AsOf > book.FormerUntil // the corrections of an upgrade read the committed rows
@@ -119,14 +138,15 @@ func (c *closing) retryForUnkept(err error) error {
 	return fmt.Errorf("%w, to close the windows before this failure: %w", errReread, err)
 }
 
-// flushTranscript gives the writer the rest of a window's transcript, and returns its Ending. It returns nil if that cannot extend the last checkpoint.
+// flushTranscript gives the writer the rest of a window's transcript, and returns its Ending. It returns nil if that cannot extend the
+// last checkpoint, is already too long, or leaves more to write than a save would.
 func (c *closing) flushTranscript(window *core.Window) *core.Ending {
-	if c.unkept.windows > 0 || !c.closer.InLivesOf(c.last) || window.Finds.Lacking {
+	if c.unkept.windows > 0 || !c.closer.InLivesOf(c.last) || window.Finds.Lacking || c.hasPoured(mostBooks, c.saveBytes()) {
 		return nil
 	}
 	c.pouring.Lock()
 	defer c.pouring.Unlock()
-	cut, whole := c.recorder.Flush(c.last.Through(), int(c.saveBytes()), c.closer.Book().Store().NewFile)
+	cut, whole := c.recorder.Flush(c.last.Through(), int(c.saveBytes())-c.writer.transcriptBacklog(), c.closer.Book().Store().NewFile)
 	if !whole {
 		return nil
 	}

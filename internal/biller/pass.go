@@ -265,6 +265,9 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	w.finish()
 	stages.Wait()
 	w.ahead.Load().end()
+	if isRivals(context.Cause(reading)) && w.isClosing() {
+		p.lostCloses++
+	}
 	return context.Cause(reading)
 }
 
@@ -275,6 +278,7 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			Window: p.window, MaxBytes: p.bookBytes(), MaxDormant: p.maxDormant(), Scratch: p.scratch, TrailBytes: p.trailBytes(),
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
+				defer w.labour.reread()()
 				return p.reread(ctx, cell, since, filter, visit)
 			},
 			Posted: w.posted, History: p.History, Now: func() event.Time { return event.TimeOf(time.Now()) }, CloseAt: p.pin.CloseAt,

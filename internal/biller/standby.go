@@ -22,10 +22,10 @@ import (
 // spares it, and the history that it has made since waits in a scratch file until it takes over.
 
 const (
-	// deference is how long a standby waits with a part, for a leader that runs and writes nothing.
+	// deference is how long a standby waits with a part, for a leader that runs and is not working. See labour.go.
 	deference = 10 * time.Second
-	// It waits so many times as long for one that writes, since after a backlog a close waits for the book to be saved.
-	deferencesForWriting = 10
+	// It waits so many times as long for one that works and has finished no bill, or whose close has come no nearer.
+	deferencesForWork = 10
 	// deferencePerByte, of sandboxes, adds about the time that the leader would need to load its state again and catch up.
 	deferencePerByte = 16 * time.Nanosecond
 	// followInterval is how often a standby reads the leader's commits, while it has no part waiting.
@@ -86,9 +86,27 @@ func (p *pass) awaitSave(ctx context.Context, session *billdb.Session) error {
 	return nil
 }
 
+// stretch doubles a wait for each close that this biller has lost to a takeover which then closed nothing either.
+// So whatever has two billers misjudge each other, one is soon left to finish.
+func (b *biller) stretch(wait time.Duration) time.Duration { return wait << min(b.lostCloses, 16) }
+
+// leaderIsGone reports whether the leader has left, or has been silent for long enough since it was last heard.
+func (p *pass) leaderIsGone(heardAt time.Time) bool {
+	view := p.vigil.View()
+	return view.Silent && (!view.Frozen || time.Since(heardAt) >= p.stretch(vigil.Silence)-vigil.Silence)
+}
+
+// findsLeaderGone is leaderIsGone for a standby, which asks again and again.
+func (c *closing) findsLeaderGone() bool {
+	if !c.vigil.View().Silent {
+		c.standby.heardAt = time.Now()
+	}
+	return c.leaderIsGone(c.standby.heardAt)
+}
+
 // takeRole returns nil and has the writer lead, unless another biller does.
 func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*standby, error) {
-	if p.vigil.View().Silent || w.session.Leader() == w.session.Name() {
+	if p.leaderIsGone(time.Now()) || w.session.Leader() == w.session.Name() {
 		left, err := w.inheritance(ctx)
 		if err != nil {
 			return nil, err
@@ -125,9 +143,7 @@ func (w *writer) watchLead(ctx context.Context) error {
 // such as the old leader after a restart, leaves the first try to any other.
 func (c *closing) keepWatch() error {
 	const headStart = 4 * vigil.Interval
-	if !c.vigil.View().Silent {
-		c.standby.heardAt = time.Now()
-	} else if c.level.Load() || time.Since(c.standby.heardAt) > headStart {
+	if c.findsLeaderGone() && (c.level.Load() || time.Since(c.standby.heardAt) > headStart) {
 		return c.takeOver(leaderIsSilent)
 	}
 	if time.Since(c.standby.followedAt) < followInterval {
@@ -138,15 +154,20 @@ func (c *closing) keepWatch() error {
 
 // awaitLeader returns once the leader has made done true, or this biller leads.
 func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
-	closedAt, wroteAt := time.Now(), time.Now()
+	closingAt, workedAt, work := time.Now(), time.Now(), c.vigil.View().Work
 	for c.standby != nil && !done() {
-		closed, sent := c.closed, c.writer.session.Sent()
-		deference := c.deference + time.Duration(c.closer.Book().Bytes())*deferencePerByte
+		if now := c.vigil.View().Work; !now.At.IsZero() && !now.At.Equal(work.At) {
+			if work, workedAt = now, time.Now(); work.Closing {
+				closingAt = workedAt
+			}
+		}
+		closed := c.closed
+		deference := c.stretch(c.deference + time.Duration(c.closer.Book().Bytes())*deferencePerByte)
 		var err error
 		switch {
-		case c.vigil.View().Silent:
+		case c.findsLeaderGone():
 			err = c.takeOver(leaderIsSilent)
-		case time.Since(wroteAt) > deference || time.Since(closedAt) > deferencesForWriting*deference:
+		case time.Since(workedAt) > deference || time.Since(closingAt) > deferencesForWork*deference:
 			err = c.takeOver("the biller that led has fallen behind this one")
 		default:
 			err = c.follow()
@@ -155,10 +176,7 @@ func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
 			return err
 		}
 		if !closed.Includes(c.closed) {
-			closedAt = time.Now()
-		}
-		if closed.Commit != c.closed.Commit || sent != c.writer.session.Sent() {
-			wroteAt = time.Now()
+			closingAt, workedAt = time.Now(), time.Now()
 		}
 		if !clock.Sleep(ctx, vigil.Interval/2) {
 			return context.Cause(ctx)

@@ -2,6 +2,7 @@ package biller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -90,7 +91,7 @@ func startOnCells(t *testing.T, config Config, cells []*fakeCell, through event.
 		sources = append(sources, m.cells[len(m.cells)-1])
 	}
 	m.allow(through)
-	config.Log = slog.New(slog.NewTextHandler(m, nil))
+	config.Log = slog.New(slog.NewMultiHandler(slog.NewTextHandler(m, nil), cmp.Or(config.Log, slog.New(slog.DiscardHandler)).Handler()))
 	config.OnResumed = func(closed event.Time, _ time.Duration) { m.known.Store(int64(closed)) }
 	config.OnClosed = func(_, end event.Time) { m.known.Store(int64(end)) }
 	ctx, cancel := context.WithCancel(t.Context())

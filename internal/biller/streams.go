@@ -10,10 +10,13 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
 
-// The writer's pages go to the database on several streams, beside the commits. The transcript goes first, since
-// the next close waits for it, and it has streams that the state's pages never take. While windows are committed, the state has one stream, and the next window's transcript none.
+// The writer's pages go to the database on several streams, beside the commits. The transcript goes first, since the next close waits
+// for it, unless a close waits for the state. Neither takes all the streams, and where there is only one they take turns.
+// While windows are committed, the state has one stream, and the next window's transcript none.
 const (
-	transcriptStreams = 2
+	transcriptStreams = 2 // that the state's pages never take
+	// transcriptTurns is how many batches of the transcript may go before a state that has no stream.
+	transcriptTurns = 4
 	// leastBatch is the bytes of the state's pages that are worth a further stream.
 	leastBatch = 1 << 20
 )
@@ -88,25 +91,40 @@ func (q *pageQueue) take(most int) (batch []*queuedPage) {
 // noteStored takes back what take has given.
 func (q *pageQueue) noteStored(batch []*queuedPage) {
 	for _, page := range batch {
-		q.inMemory -= len(page.Data)
-		if q.files[page.File]--; q.files[page.File] == 0 {
-			delete(q.files, page.File)
-		}
-		page.stored, page.Data = true, nil
+		q.forget(page)
 	}
 	q.taken = slices.DeleteFunc(q.taken, func(page *queuedPage) bool { return page.stored })
 	q.streams--
 }
 
+func (q *pageQueue) forget(page *queuedPage) {
+	q.inMemory -= len(page.Data)
+	if q.files[page.File]--; q.files[page.File] == 0 {
+		delete(q.files, page.File)
+	}
+	page.stored, page.Data = true, nil
+}
+
 // dueQueue returns the queue that a free one of so many streams should serve, or nil.
 func (w *writer) dueQueue(streams int) *pageQueue {
-	switch state := &w.state; {
-	case len(w.transcript.waiting) > 0 && (!w.closing || w.transcript.waiting[0].awaited):
-		return &w.transcript
-	case len(state.waiting) > 0 && state.streams == 0, state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams && !w.closing:
+	state, transcript := &w.state, &w.transcript
+	stateIsDue := len(state.waiting) > 0 && state.streams == 0 || state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams && !w.closing
+	transcriptIsDue := len(transcript.waiting) > 0 && (!w.closing || transcript.waiting[0].awaited) && transcript.streams < max(streams-1, 1)
+	switch {
+	case stateIsDue && (!transcriptIsDue || w.awaitsSave() && !w.closing || state.streams == 0 && w.stateSkips >= transcriptTurns):
 		return state
+	case transcriptIsDue:
+		return transcript
 	}
 	return nil
+}
+
+// takeBatch gives a stream the next pages of a queue, up to about so many bytes.
+func (w *writer) takeBatch(queue *pageQueue, most int) []*queuedPage {
+	if w.stateSkips++; queue == &w.state || len(w.state.waiting) == 0 {
+		w.stateSkips = 0
+	}
+	return queue.take(most)
 }
 
 // stream stores pages on one stream, until ctx ends or the database refuses them.
@@ -121,7 +139,7 @@ func (w *writer) stream(ctx context.Context, store *billdb.Streams, number int) 
 			queue = w.dueQueue(streams)
 			return queue != nil
 		}, func() {
-			batch = queue.take(min(most, max(queue.waitingBytes/streams, leastBatch)))
+			batch = w.takeBatch(queue, min(most, max(queue.waitingBytes/streams, leastBatch)))
 			progress = w.storedProgress()
 		})
 		if err != nil {
@@ -135,7 +153,11 @@ func (w *writer) stream(ctx context.Context, store *billdb.Streams, number int) 
 			return err
 		}
 		w.own.noteCommitted(pages)
-		_ = w.update(ctx, nil, func() { queue.noteStored(batch) })
+		_ = w.update(ctx, nil, func() {
+			if queue.noteStored(batch); queue == &w.state || batch[0].awaited {
+				w.labour.advance()
+			}
+		})
 	}
 }
 
@@ -178,6 +200,42 @@ func (w *writer) addTranscript(pages []history.Page, progress *transcript.Progre
 	})
 }
 
+// trimTranscript drops the waiting pages of the files that neither a waiting window needs, nor the recorder.
+func (w *writer) trimTranscript() {
+	needed := w.transcriptFiles()
+	_ = w.update(w.ctx, nil, func() {
+		q := &w.transcript
+		q.waiting = slices.DeleteFunc(q.waiting, func(page *queuedPage) bool {
+			if slices.Contains(needed, page.File) {
+				return false
+			}
+			if q.waitingBytes -= page.size(); page.spooled.length > 0 {
+				w.spool.release(1)
+			}
+			q.forget(page) // a successor checks that the database has all the pages of a Progress
+			return true
+		})
+	})
+}
+
+// transcriptFiles lists those that a checkpoint may yet come to need.
+func (w *writer) transcriptFiles() []int64 {
+	files := w.recorder.Files()
+	w.mu.Lock() // only now, since the recorder lets go of a window's files once the window is here
+	defer w.mu.Unlock()
+	for _, ending := range w.endings {
+		files = append(files, ending.Files()...)
+	}
+	return files
+}
+
+// transcriptBacklog is the bytes of the transcript that wait for a stream.
+func (w *writer) transcriptBacklog() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.transcript.waitingBytes
+}
+
 // takesTranscript reports whether at most so much of the transcript waits to be written, and there is room for more.
 func (w *writer) takesTranscript(most int) bool {
 	w.mu.Lock()
@@ -196,7 +254,7 @@ func (w *writer) awaitTranscript(c *core.Checkpoint) func(context.Context) error
 		return !transcript.Has(c.Transcript.Pages(), page.File, page.Last)
 	})
 	if n := len(pages); n > 0 { // and any before them, since they go in order
-		for _, page := range w.transcript.waiting[:slices.Index(w.transcript.waiting, pages[n-1])+1] {
+		for _, page := range slices.Concat(pages, w.transcript.waiting[:slices.Index(w.transcript.waiting, pages[n-1])+1]) {
 			page.awaited = true
 		}
 	}

@@ -159,11 +159,22 @@ func (t *tail) folded(pages int, reach cell.Cursor) {
 	t.reach, t.heardAt, t.unfolded = reach, time.Now(), t.unfolded-pages
 }
 
+// hasFallenSilent reports whether the cell has, with batches that takeIfSilent has not returned.
+func (t *tail) hasFallenSilent() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isDue()
+}
+
+func (t *tail) isDue() bool {
+	return t.unstored && t.unfolded == 0 && time.Since(t.heardAt) >= cellPatience-pinInterval
+}
+
 // takeIfSilent returns the pages, their tables and their reach, if the cell has fallen silent since they were last taken.
 func (t *tail) takeIfSilent() ([]tailPage, []tailTable, cell.Cursor) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.unstored || t.unfolded > 0 || time.Since(t.heardAt) < cellPatience-pinInterval {
+	if !t.isDue() {
 		return nil, nil, t.reach
 	}
 	t.unstored = false
@@ -180,8 +191,11 @@ func (p *pass) keepTails(ctx context.Context, w *writer) {
 			continue
 		}
 		for slot, t := range p.tails {
-			if pages, tables, reach := t.takeIfSilent(); len(pages) > 0 && !p.pin.Cells[slot].Dropped() {
-				p.wantsSave.Store(true) // the tail begins where the sealed slices end
+			if p.pin.Cells[slot].Dropped() || !t.hasFallenSilent() {
+				continue
+			}
+			p.wantsSave.Store(true) // the tail begins where the sealed slices end, and so may be empty
+			if pages, tables, reach := t.takeIfSilent(); len(pages) > 0 {
 				p.storeTail(ctx, slot, pages, tables, reach)
 			}
 		}

@@ -2,8 +2,10 @@ package biller
 
 import (
 	"cmp"
+	"database/sql"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,5 +110,35 @@ func TestBug3540ACellIsNotSilentWhileItsPagesWaitForTheBiller(t *testing.T) {
 	}
 	if kept.folded(1, cell.Cursor{Index: 2}); !isSilentLater() {
 		t.Error("it is not silent once all its pages are folded")
+	}
+}
+
+// The second cell falls silent just before an hour ends, when saves are put off. The biller is killed as soon as the manual allows.
+func TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd(t *testing.T) {
+	t.Parallel()
+	for name, last := range map[string]string{"with a tail": strings.Repeat("; 1/a 3591 renew", 1000) + "; 1/a 3598 renew", "with none": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h, config := withLargeState(billingtest.Parse("b 0 claim; 1/a 0 claim lease=7200 size=1; 1/a 3590 reap"+last, time.Hour)), tempDB(t)
+				h.End = minute(60)
+				for i := range h.Journals[1].Events[2:] { // so that the reap's page of the tail is over, and goes with its slice
+					h.Journals[1].Events[2+i].Sandbox = fmt.Sprintf("%0200d", i)
+				}
+				eve, silent := minute(60).Add(-25*time.Second), minute(60).Add(-3*time.Second)
+				cells := cellsOf(h, 1)
+				m := startOnCells(t, config, []*fakeCell{inSteps(cells[0], eve, silent), inSteps(cells[1], eve, silent)}, eve)
+				time.Sleep(time.Second)
+				m.allow(silent)
+				time.Sleep(cellPatience)
+				killed, pool := tempDB(t), testkit.Must(sql.Open("sqlite", config.DB))
+				defer pool.Close()
+				testkit.Must(pool.Exec("VACUUM INTO $1", killed.DB))
+				m.stop()
+				killed.LostCells = []string{second}
+				testkit.Check(t, runFor(t, killed, inSteps(cellsOf(h, 1)[0], eve, silent, h.End), destroyed{name: second}))
+				checkBills(t, killed.DB, h, billingtest.Start)
+			})
+		})
 	}
 }

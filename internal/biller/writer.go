@@ -45,6 +45,7 @@ type writer struct {
 	// inherited is the files that a former standby needs, until a checkpoint of its own names them.
 	inherited []int64
 	own       ownPages
+	labour    labour
 	// newScratch makes the files of own and spool. Once the book is loaded it is the book's, whose trails make room on a full disk.
 	newScratch  func() (billing.Scratch, error)
 	onClosed    func(billing.Progress) // is told how far each commit has closed the tenants
@@ -65,8 +66,10 @@ type writer struct {
 	poured      []pouredProgress     // see inherit.go
 	progress    *transcript.Progress // likewise
 	state       pageQueue
+	stateSkips  int // how many batches of the transcript have been taken since the last of the state
 	spool       spool
 	closing     bool // whether windows are being committed
+	awaited     bool // whether the closing stage can do nothing until all is stored
 	hasClosed   bool // a window or a part
 	leads       bool // until it does, the session is the closing stage's; see standby.go
 	finishing   bool
@@ -77,6 +80,7 @@ type queuedCheckpoint struct {
 	*core.Checkpoint
 	// follows is the last window that waited when the checkpoint was queued. The book has billed that one, and no later one.
 	follows *core.Window
+	awaited bool // by that one, or an earlier one
 }
 
 func newWriter(ctx context.Context, p *pass, session *billdb.Session) *writer {
@@ -145,9 +149,9 @@ func (w *writer) hasWindows() bool {
 }
 
 // stageCheckpoint queues one whose pages have been queued.
-func (w *writer) stageCheckpoint(checkpoint *core.Checkpoint) {
+func (w *writer) stageCheckpoint(checkpoint *core.Checkpoint, awaited bool) {
 	_ = w.update(w.ctx, nil, func() {
-		queued := queuedCheckpoint{Checkpoint: checkpoint}
+		queued := queuedCheckpoint{Checkpoint: checkpoint, awaited: awaited}
 		if n := len(w.windows); n > 0 {
 			queued.follows = w.windows[n-1]
 		}
@@ -168,7 +172,23 @@ func (w *writer) hasStaged() bool {
 
 func (w *writer) isStored() bool { return len(w.checkpoints)+len(w.tenants) == 0 && w.state.isEmpty() }
 
-func (w *writer) awaitStaged() error { return w.update(w.ctx, w.isStored, nil) }
+func (w *writer) awaitStaged() error {
+	w.labour.advance()
+	_ = w.update(w.ctx, nil, func() { w.awaited = true })
+	return w.update(w.ctx, w.isStored, func() { w.awaited = false })
+}
+
+// isSaving reports whether a checkpoint is yet to be committed, and whether a window or a part waits for that.
+func (w *writer) isSaving() (saving, awaited bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.checkpoints) > 0, w.awaitsSave()
+}
+
+// awaitsSave is called under the lock.
+func (w *writer) awaitsSave() bool {
+	return slices.ContainsFunc(w.checkpoints, func(c queuedCheckpoint) bool { return c.awaited })
+}
 
 // finish has run return once the queues are empty.
 func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
@@ -176,6 +196,8 @@ func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true
 // lead lets the writer begin to commit. It takes the inheritance.
 func (w *writer) lead(left *transcript.Progress) {
 	w.recorder.Lead(left)
+	w.labour.advance()
+	w.vigil.Report(w.working)
 	w.lastLead.Store(w.session.Lead())
 	_ = w.update(w.ctx, nil, func() { w.leads = true })
 }
@@ -243,13 +265,7 @@ func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
 }
 
 func (w *writer) sweepDue() bool {
-	spared := slices.Concat(w.inherited, w.vigil.View().Needed, w.recorder.Files())
-	w.mu.Lock() // only now, since the recorder lets go of a window's files once the window is here
-	for _, ending := range w.endings {
-		spared = append(spared, ending.Files()...)
-	}
-	w.mu.Unlock()
-	w.session.Spare(spared)
+	w.session.Spare(slices.Concat(w.inherited, w.vigil.View().Needed, w.transcriptFiles()))
 	files := len(w.session.Garbage())
 	if files == 0 {
 		w.sweptAt, w.overdueAt = time.Now(), time.Now().Add(sweepOverdue)
@@ -322,7 +338,8 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 	} else {
 		write.Checkpoint = w.checkpointAfter(len(write.Windows))
 	}
-	write.Await = w.awaitTranscript(write.Checkpoint)
+	write.Await = untimed(w.awaitTranscript(write.Checkpoint))
+	var furthest atomic.Int64 // of any try, so that a commit which fails again and again is no progress
 	base, began := w.session.Base(), time.Now()
 	_ = w.update(ctx, nil, func() { w.closing = len(write.Windows) > 0 })
 	err = w.ask(ctx, func(ctx context.Context) error {
@@ -330,6 +347,12 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 			w.renumber(ctx, write)
 		}
 		write.ClosedAt = event.TimeOf(time.Now())
+		write.OnStaging = func(pages int64) {
+			if timerOf(ctx).restart(); pages > furthest.Load() {
+				furthest.Store(pages)
+				w.labour.advance()
+			}
+		}
 		return w.session.Write(ctx, write)
 	})
 	if err != nil {
@@ -341,6 +364,7 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 		w.advertiseBase(now)
 	}
 	w.noteClosed(w.session)
+	w.labour.advance()
 	if len(write.Windows) > 0 {
 		w.onClosed(w.closed.Tenants)
 	}

@@ -33,7 +33,7 @@ func (s *Session) newBills(w *Write, next *head) *billTables {
 		parts: table{name: "parts"}, unresolved: table{name: "unresolved"}, directory: &s.directory, open: s.open.clone(),
 	}
 	if s.db.dialect == postgres && !s.writesText {
-		t.staging = s.newStaging()
+		t.staging = s.newStaging(w.OnStaging)
 	}
 	// Each window has a number of its own, so that a follower can stop after any.
 	for _, window := range w.Windows {

@@ -25,6 +25,8 @@ type Write struct {
 	Checkpoint *core.Checkpoint
 	// Await, if set, returns once the Streams have stored the pages that the checkpoint needs. The bills are prepared meanwhile.
 	Await func(context.Context) error
+	// OnStaging, if set, is told how many pages of the bills this try has sent so far. Calls may overlap.
+	OnStaging func(pages int64)
 	// Staged is set by Write, to when the bills were prepared.
 	Staged time.Time
 }

@@ -23,6 +23,9 @@ type Presence struct {
 	Files     []int64       // that it needs kept
 }
 
+// AtWork follows a biller's name in a second entry, which package vigil describes.
+const AtWork = " works"
+
 // Roster lists the billers of a database. No method waits for a biller that has frozen.
 type Roster interface {
 	Renew(ctx context.Context, name string, files []int64) error
@@ -67,8 +70,8 @@ func (r tableRoster) List(ctx context.Context) ([]Presence, error) {
 // writers, so a standby that froze while it wrote to a table would stop the bills.
 type fileRoster string
 
-// writerInPath matches what newWriter returns, as it is in a path.
-var writerInPath = regexp.MustCompile(`^\d+-[A-Z2-7]{26,}$`)
+// writerInPath matches what newWriter returns, with or without AtWork, as it is in a path.
+var writerInPath = regexp.MustCompile(`^\d+-[A-Z2-7]{26,}(-works)?$`)
 
 func (r fileRoster) path(name string) string { return string(r) + strings.ReplaceAll(name, " ", "-") }
 

@@ -43,6 +43,7 @@ type staging struct {
 	batches table   // line_batches
 	lines   int     // about how many rows and lines they have
 	pages   atomic.Int64
+	onSent  func(pages int64) // may be nil
 }
 
 // stagedSheet is the rows of one sheet, or as many adjustments.
@@ -53,8 +54,8 @@ type stagedSheet struct {
 	row    func(i int) *billing.Line
 }
 
-func (s *Session) newStaging() *staging {
-	return &staging{db: s.db, batch: rand.Int64(), after: s.commitNumber, batches: table{name: "line_batches"}}
+func (s *Session) newStaging(onSent func(pages int64)) *staging {
+	return &staging{db: s.db, batch: rand.Int64(), after: s.commitNumber, batches: table{name: "line_batches"}, onSent: onSent}
 }
 
 // isEmpty is true of nil too, which SQLite has.
@@ -231,7 +232,9 @@ func (w *pageWriter) writePage(sheet *stagedSheet, page int, encoder *billtext.P
 	w.pages.Add(1)
 	if len(w.out) >= enough {
 		_, err = w.to.Write(w.out)
-		w.out = w.out[:0]
+		if w.out = w.out[:0]; err == nil && w.onSent != nil {
+			w.onSent(w.pages.Load())
+		}
 	}
 	return err
 }

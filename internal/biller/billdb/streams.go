@@ -61,14 +61,6 @@ type Streams struct {
 // Streams returns the Session's, or nil until it has made a commit.
 func (s *Session) Streams() *Streams { return s.streams }
 
-// Sent returns how many pages the streams of all billers had stored when the Session last looked.
-func (s *Session) Sent() (total int64) {
-	for _, sent := range s.sent {
-		total += sent
-	}
-	return total
-}
-
 // Limits returns how many streams may be in use at once, and about the most bytes to give one Put.
 // SQLite has one writer at a time, so there a window may wait for a Put.
 func (s *Streams) Limits() (streams, bytes int) {

@@ -30,17 +30,19 @@ type View struct {
 	Silent bool
 	// Frozen says that some biller has stopped renewing its entry and has not left, so it may hold a lock.
 	Frozen bool
+	Work   Work    // the leader's
 	Others int     // billers that are running
 	Needed []int64 // the files that the billers need kept
 }
 
 // Vigil is one biller's. Its methods are safe for concurrent use, except that Look and Run must not overlap.
 type Vigil struct {
-	db    *billdb.DB
-	name  string
-	log   *slog.Logger
-	files atomic.Pointer[[]int64]
-	view  atomic.Pointer[View]
+	db      *billdb.DB
+	name    string
+	log     *slog.Logger
+	files   atomic.Pointer[[]int64]
+	view    atomic.Pointer[View]
+	working atomic.Pointer[Working]
 
 	quiet    quiet
 	warnedAt time.Time // of a frozen commit that could not be ended
@@ -70,10 +72,12 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 	if view.Leader, work, err = v.db.Activity(ctx); err != nil {
 		return err
 	}
-	present, err := roster.List(ctx)
+	entries, err := roster.List(ctx)
 	if err != nil {
 		return err
 	}
+	present, works := splitWork(entries)
+	view.Work = works[view.Leader]
 	v.quiet.note(time.Now(), present)
 	v.quiet.noteWork(view.Leader, work)
 	for _, p := range present {
@@ -86,7 +90,7 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 		}
 		view.Frozen = view.Frozen || silent
 		if silent && p.Age > forgotten && p.Name != view.Leader { // the leader may hold a lock until someone has taken over
-			_ = roster.Remove(ctx, p.Name) // the next look tries again
+			v.remove(ctx, p.Name)
 		} else {
 			view.Needed = append(view.Needed, p.Files...)
 		}
@@ -99,12 +103,13 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 func (v *Vigil) Run(ctx context.Context) {
 	var beside sync.WaitGroup
 	beside.Go(func() { repeat(ctx, v.endFrozenCommit) })
+	beside.Go(func() { repeat(ctx, v.renewWork) })
 	beside.Go(func() { repeat(ctx, v.renew) })                 // on a full link, one connection can stall for seconds
 	repeat(ctx, func(ctx context.Context) { _ = v.Look(ctx) }) // the biller's other requests tell of a database that fails
 	beside.Wait()
-	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), Interval)
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*Interval)
 	defer cancel()
-	_ = v.db.Roster().Remove(leaving, v.name) // otherwise the entry ages
+	v.remove(leaving, v.name)
 }
 
 func (v *Vigil) renew(ctx context.Context) { _ = v.db.Roster().Renew(ctx, v.name, *v.files.Load()) }
