@@ -54,7 +54,7 @@ func TestBug3025ACommitTakesFewRoundTrips(t *testing.T) {
 		for n := range 3 { // the first also has the driver learn the types of its queries
 			row := billing.Line{Tenant: fmt.Sprint("t", n)}
 			window := &core.Window{Start: minute(n), End: minute(n + 1), Lives: []uint64{1, 1}, CellLevels: []int{2 + n, 2}, Bill: billing.Bill{
-				Lines: []billing.Line{row}, Adjustments: []billing.Adjustment{{For: minute(n - 1), Line: row}}, Unresolved: []billing.Unresolved{{Reason: billing.UnknownSize}},
+				Lines: []billing.Line{row}, Adjustments: billing.NewAdjustments(billing.Adjustment{For: minute(n - 1), Line: row}), Unresolved: []billing.Unresolved{{Reason: billing.UnknownSize}},
 			}}
 			write := &billdb.Write{
 				Windows: []*core.Window{window}, Due: window.End,

@@ -404,7 +404,7 @@ func (b *biller) announce(windows []*core.Window) {
 	for _, w := range windows {
 		events += w.Tally().Events
 		lines += len(w.Lines)
-		adjustments += len(w.Adjustments)
+		adjustments += w.Adjustments.Len()
 		unsized = max(unsized, w.Unsized)
 		if b.OnCommitted != nil {
 			b.OnCommitted(w)

@@ -70,10 +70,12 @@ func TestPagesGiveWhatJSONGives(t *testing.T) {
 		session, r := load(t, dbs[i]), rand.New(rand.NewPCG(1, 1))
 		for n, count := range []int{300, 700, 1, 520} {
 			write := hour(n, oddRows(r, count)...)
+			var adjustments []billing.Adjustment
 			for j, row := range oddRows(r, count) {
 				adjusted := billingtest.Start.Add(time.Duration(j/300-3) * time.Hour)
-				write.Windows[0].Adjustments = append(write.Windows[0].Adjustments, billing.Adjustment{For: adjusted, Line: row})
+				adjustments = append(adjustments, billing.Adjustment{For: adjusted, Line: row})
 			}
+			write.Windows[0].Adjustments = billing.NewAdjustments(adjustments...)
 			session.writesText = i == 0 || n == 0
 			testkit.Check(t, session.Write(t.Context(), write))
 		}
@@ -113,7 +115,7 @@ func TestBug3740AJoinOrALimitDecodesOnlyItsOwnSheets(t *testing.T) {
 	}
 	for n := range hours {
 		write := hour(n, rows...)
-		write.Windows[0].Adjustments = []billing.Adjustment{{For: billingtest.Start.Add(-time.Hour), Line: rows[0]}}
+		write.Windows[0].Adjustments = billing.NewAdjustments(billing.Adjustment{For: billingtest.Start.Add(-time.Hour), Line: rows[0]})
 		testkit.Check(t, session.Write(t.Context(), write))
 	}
 	last := int64(billingtest.Start.Add((hours - 1) * time.Hour))

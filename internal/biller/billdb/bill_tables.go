@@ -18,8 +18,9 @@ type billTables struct {
 	windows, sheets, adjustments, parts, unresolved table
 
 	staging *staging     // in PostgreSQL
-	pieces  []*piecePlan // in SQLite
-	rows    int          // by their windows' Weight
+	texts   []textWindow // in SQLite
+	onSent  func(pages int64)
+	rows    int // by their windows' Weight
 
 	directory    *directory
 	open         openWindows // after these windows
@@ -31,6 +32,7 @@ func (s *Session) newBills(w *Write, next *head) *billTables {
 	t := &billTables{
 		windows: table{name: "windows"}, sheets: table{name: "sheets"}, adjustments: table{name: "adjustment_sheets"},
 		parts: table{name: "parts"}, unresolved: table{name: "unresolved"}, directory: &s.directory, open: s.open.clone(),
+		onSent: w.OnStaging,
 	}
 	if s.db.dialect == postgres && !s.writesText {
 		t.staging = s.newStaging(w.OnStaging)
@@ -77,7 +79,7 @@ func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	}
 	sum := w.Tally()
 	columns := []any{start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
-		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)) + w.Early.Unresolved, int64(len(w.Adjustments)) + w.Early.Adjustments, jsonText(w.Tallies),
+		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)) + w.Early.Unresolved, int64(w.Adjustments.Len()) + w.Early.Adjustments, jsonText(w.Tallies),
 		jsonText(append([]Drop{}, w.Drops...)), t.open.close(w)}
 	t.windows.add(append(columns, cutoffValues(w)...)...)
 }
@@ -108,19 +110,40 @@ func (t *billTables) addText(w *core.Window, rows dealt) {
 		func(number int, text string) []any {
 			return []any{start, int64(number), plan.commitNumber, int64(w.End), text}
 		})...)
-	const sheetBytes = 256 << 10
+	t.texts = append(t.texts, textWindow{w, plan})
+}
+
+// textWindow is one whose rows have been planned as JSON, and whose adjustments have not.
+type textWindow struct {
+	*core.Window
+	rows *piecePlan
+}
+
+// insertAdjustments plans and inserts a few at a time. It returns how many pieces the window has in all.
+func (w textWindow) insertAdjustments(ctx context.Context, db *DB, tx *transaction, onInserted func()) (pieces int, err error) {
+	const atOnce, sheetBytes = 8 << 10, 256 << 10
+	pieces = len(w.rows.pieces)
 	var text []byte
-	for i := range w.Adjustments {
-		a := &w.Adjustments[i]
-		text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, schema.NoSheet))
-		if i+1 == len(w.Adjustments) || w.Adjustments[i+1].For != a.For || len(text) > sheetBytes {
-			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, billtext.EndSheet(text))
-			text = text[:0]
+	var before int // adjustments
+	for some, err := range w.Adjustments.Batches(atOnce) {
+		if err != nil {
+			return 0, err
 		}
+		sheets, plan := table{name: "adjustment_sheets"}, &piecePlan{start: w.Start, end: w.End, batch: w.rows.batch, first: pieces}
+		for i := range some {
+			a := &some[i]
+			if text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, schema.NoSheet)); i+1 == len(some) || len(text) > sheetBytes {
+				sheets.add(int64(w.Start), int64(a.For), int64(before+i), w.rows.commitNumber, billtext.EndSheet(text))
+				text = text[:0]
+			}
+		}
+		if err := db.insert(ctx, tx, &sheets, pieceTable(plan)); err != nil {
+			return 0, err
+		}
+		before, pieces = before+len(some), pieces+len(plan.pieces)
+		onInserted()
 	}
-	if plan.lines > 0 {
-		t.pieces = append(t.pieces, plan)
-	}
+	return pieces, nil
 }
 
 // appendClosed is AppendLine for a row that is committed.
@@ -134,9 +157,20 @@ func (t *billTables) insert(ctx context.Context, db *DB, tx *transaction) error 
 	if err := t.staging.commit(ctx, tx); err != nil {
 		return err
 	}
-	batches := table{name: "line_batches"}
-	for _, plan := range t.pieces {
-		batches.add(int64(plan.start), plan.commitNumber, plan.batch)
+	batches, plans, sent := table{name: "line_batches"}, make([]*piecePlan, len(t.texts)), int64(0)
+	onInserted := func() {
+		if sent++; t.onSent != nil {
+			t.onSent(sent)
+		}
 	}
-	return db.insert(ctx, tx, &t.directory.rows, &t.windows, &t.sheets, &t.adjustments, &t.parts, &t.unresolved, &batches, pieceTable(t.pieces))
+	for i, w := range t.texts {
+		pieces, err := w.insertAdjustments(ctx, db, tx, onInserted)
+		if err != nil {
+			return err
+		}
+		if plans[i] = w.rows; pieces > 0 {
+			batches.add(int64(w.Start), w.rows.commitNumber, w.rows.batch)
+		}
+	}
+	return db.insert(ctx, tx, &t.directory.rows, &t.windows, &t.sheets, &t.adjustments, &t.parts, &t.unresolved, &batches, pieceTable(plans...))
 }

@@ -15,7 +15,7 @@ type piecePlan struct {
 	start, end   event.Time
 	commitNumber int64
 	batch        int64
-	lines        int
+	first        int // the number of its first piece
 	rows         []*billing.Line
 	pieces       []plannedPiece
 	room         int // for more lines in the last piece
@@ -34,23 +34,22 @@ func (p *piecePlan) add(row *billing.Line, adjusted event.Time, sheet int32) int
 	if count == 0 {
 		return 0
 	}
-	p.lines += count
 	at := len(p.rows)
 	p.rows = append(p.rows, row)
 	if count <= p.room && p.pieces[last].adjusted == adjusted && p.pieces[last].sheet == sheet {
 		p.pieces[last].last = at
 		p.room -= count
-		return int32(last)
+		return int32(p.first + last)
 	}
 	for part := 0; part*LinesPerPart < count; part++ {
 		p.pieces = append(p.pieces, plannedPiece{adjusted, sheet, at, at, part})
 	}
 	p.room = LinesPerPart - count
-	return int32(last + 1)
+	return int32(p.first + last + 1)
 }
 
 // pieceTable returns the rows of line_pieces for some plans, which are encoded as they are inserted.
-func pieceTable(plans []*piecePlan) *table {
+func pieceTable(plans ...*piecePlan) *table {
 	const atOnce = 32
 	t := &table{name: "line_pieces"}
 	encoders := make([]billtext.PieceEncoder, min(runtime.GOMAXPROCS(0), atOnce))
@@ -69,7 +68,7 @@ func (p *piecePlan) encode(first, end int, encoders []billtext.PieceEncoder) ([]
 	err := spread.Tasks(len(encoders), len(rows), func(worker, i int) error {
 		piece := &p.pieces[first+i]
 		words, text, err := encoders[worker].Encode(p.rows[piece.first:piece.last+1], piece.part)
-		rows[i] = []any{int64(p.start), p.batch, int64(first + i), int64(p.end), int64(piece.adjusted), int64(piece.sheet), words, text}
+		rows[i] = []any{int64(p.start), p.batch, int64(p.first + first + i), int64(p.end), int64(piece.adjusted), int64(piece.sheet), words, text}
 		return err
 	})
 	return rows, err

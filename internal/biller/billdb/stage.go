@@ -7,8 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
-	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -35,15 +36,24 @@ var errUnstaged = errors.New("it lacks pages that were just written for a window
 
 // staging is one try at writing the pages of some windows.
 type staging struct {
-	db      *DB
-	batch   int64
-	after   int64 // the number of the last commit
-	sheets  []stagedSheet
-	starts  []int64 // of their windows
-	batches table   // line_batches
-	lines   int     // about how many rows and lines they have
-	pages   atomic.Int64
-	onSent  func(pages int64) // may be nil
+	db          *DB
+	batch       int64
+	after       int64         // the number of the last commit
+	sheets      []stagedSheet // of rows
+	adjusting   []adjustingWindow
+	adjustments *table  // adjustment_sheets, which gains its rows as they are staged
+	starts      []int64 // of their windows
+	batches     table   // line_batches
+	lines       int     // about how many rows and lines they have
+	leastSheets int     // with those of the adjustments
+	pages       atomic.Int64
+	onSent      func(pages int64) // may be nil
+}
+
+// adjustingWindow has adjustments.
+type adjustingWindow struct {
+	*core.Window
+	commitNumber int64
 }
 
 // stagedSheet is the rows of one sheet, or as many adjustments.
@@ -59,9 +69,9 @@ func (s *Session) newStaging(onSent func(pages int64)) *staging {
 }
 
 // isEmpty is true of nil too, which SQLite has.
-func (s *staging) isEmpty() bool { return s == nil || len(s.sheets) == 0 }
+func (s *staging) isEmpty() bool { return s == nil || len(s.starts) == 0 }
 
-// add plans the pages of a window, whose rows have been dealt. It gives the two tables of sheets their rows.
+// add plans the pages of a window, whose rows have been dealt. It gives table sheets its rows.
 func (s *staging) add(w *core.Window, rows dealt, t *billTables) {
 	start, first := int64(w.Start), len(s.sheets)
 	for number := range rows.ends {
@@ -70,36 +80,59 @@ func (s *staging) add(w *core.Window, rows dealt, t *billTables) {
 			t.sheets.add(start, int64(number), t.commitNumber, int64(w.End), "")
 		}
 	}
-	for rest, number := w.Adjustments, int64(0); len(rest) > 0; number++ {
-		own := rest[:min(len(rest), pagedTenants)]
-		if end := slices.IndexFunc(own, func(a billing.Adjustment) bool { return a.For != own[0].For }); end >= 0 {
-			own = own[:end]
-		}
-		s.sheets = append(s.sheets, stagedSheet{w, -1 - number, len(own), func(i int) *billing.Line { return &own[i].Line }})
-		t.adjustments.add(start, int64(own[0].For), number, t.commitNumber, "")
-		rest = rest[len(own):]
+	if w.Adjustments.Len() > 0 {
+		s.adjusting, s.adjustments = append(s.adjusting, adjustingWindow{w, t.commitNumber}), &t.adjustments
 	}
-	if len(s.sheets) > first {
-		s.starts, s.lines = append(s.starts, start), s.lines+w.Weight()+len(w.Adjustments)
+	if len(s.sheets) > first || w.Adjustments.Len() > 0 {
+		s.starts, s.lines = append(s.starts, start), s.lines+w.Weight()+w.Adjustments.Len()
+		s.leastSheets += len(s.sheets) - first + (w.Adjustments.Len()+pagedTenants-1)/pagedTenants
 		s.batches.add(start, t.commitNumber, s.batch)
 	}
 }
+
+// allSheets yields those of the rows, and then makes those of the adjustments, one at a time.
+func (s *staging) allSheets(yield func(*stagedSheet, error) bool) {
+	for i := range s.sheets {
+		if !yield(&s.sheets[i], nil) {
+			return
+		}
+	}
+	for _, w := range s.adjusting {
+		var number int64
+		for own, err := range w.Adjustments.Batches(pagedTenants) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			s.adjustments.add(int64(w.Start), int64(own[0].For), number, w.commitNumber, "")
+			if !yield(&stagedSheet{w.Window, -1 - number, len(own), func(i int) *billing.Line { return &own[i].Line }}, nil) {
+				return
+			}
+			number++
+		}
+	}
+}
+
+// nextSheet returns nil after the last. It is safe for concurrent use.
+type nextSheet func() (*stagedSheet, error)
 
 // write stages the pages. Each session takes the next sheet when it is ready for one.
 func (s *staging) write(ctx context.Context) error {
 	if s.isEmpty() {
 		return nil
 	}
-	var taken atomic.Int64
-	next := func() *stagedSheet {
-		if i := int(taken.Add(1)) - 1; i < len(s.sheets) {
-			return &s.sheets[i]
-		}
-		return nil
+	var taking sync.Mutex
+	pull, stop := iter.Pull2(s.allSheets)
+	defer stop()
+	next := func() (*stagedSheet, error) {
+		taking.Lock()
+		defer taking.Unlock()
+		sheet, err, _ := pull()
+		return sheet, err
 	}
 	return s.db.pastFrozen(ctx, func() error {
 		group, ctx := errgroup.WithContext(ctx)
-		for range min(1+s.lines/linesPerSession, stageSessions, len(s.sheets)) {
+		for range min(1+s.lines/linesPerSession, stageSessions, s.leastSheets) {
 			group.Go(func() error { return s.copySheets(ctx, next) })
 		}
 		return group.Wait()
@@ -107,7 +140,7 @@ func (s *staging) write(ctx context.Context) error {
 }
 
 // copySheets makes one round trip. The server stores the first pages while the later ones are encoded.
-func (s *staging) copySheets(ctx context.Context, next func() *stagedSheet) error {
+func (s *staging) copySheets(ctx context.Context, next nextSheet) error {
 	// The server runs the last statement without waiting for the client, so a biller that freezes holds no lock on the head.
 	// It waits for whoever has locked the head, since most such transactions leave the commit's number alone.
 	// Without the BEGIN, a server that refused the pages would report itself idle, and a pooler would pass it on in the middle of one.
@@ -176,15 +209,19 @@ type pageWriter struct {
 	out         []byte
 }
 
-func (w *pageWriter) writeAll(next func() *stagedSheet) error {
+func (w *pageWriter) writeAll(next nextSheet) error {
 	const signature, flagsAndExtension, trailer = "PGCOPY\n\xff\r\n\x00", "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
 	w.out = append(w.out, signature+flagsAndExtension...)
-	for sheet := next(); sheet != nil; sheet = next() {
+	sheet, err := next()
+	for ; sheet != nil; sheet, err = next() {
 		if err := w.writeSheet(sheet); err != nil {
 			return err
 		}
 	}
-	_, err := w.to.Write(append(w.out, trailer...))
+	if err != nil {
+		return err
+	}
+	_, err = w.to.Write(append(w.out, trailer...))
 	return err
 }
 

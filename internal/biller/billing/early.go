@@ -113,7 +113,7 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 	}
 	carry := b.Carried[int64(window)]
 	carry.add(bill.Counts)
-	carry.Adjustments += int64(len(bill.Adjustments))
+	carry.Adjustments += int64(bill.Adjustments.Len())
 	carry.Unresolved += int64(len(bill.Unresolved))
 	if carry != b.Carried[int64(window)] {
 		carried := map[int64]Carry{} // a saved State shares the old one

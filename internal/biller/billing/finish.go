@@ -5,12 +5,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
@@ -34,10 +32,11 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 	}
 	bill.Lines = make([]Line, starts[stripes])
 	nanos := nanosPerRow*len(bill.Lines) + t.ledger.Weight()
-	closing := t.ledger.Close()
+	closing, adjustments := t.ledger.Close(), make([]Adjustments, stripes)
 	finishStripe := func(_, i int) error {
 		parts[i].fill(bill.Lines[starts[i]:starts[i+1]])
-		err := closing.Finish(i, &parts[i])
+		parts[i].earlier = adjustmentWriter{newTape: closing.NewTape, most: b.adjustmentsPerTape()}
+		err := errors.Join(closing.Finish(i, &parts[i]), parts[i].endAdjustments(&adjustments[i]))
 		b.Guard.Change(func() {
 			t.stripes[i].empty()
 			closing.Empty(i)
@@ -51,10 +50,16 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 		for _, row := range parts[i].others {
 			bill.Lines = append(bill.Lines, *row)
 		}
+		bill.Adjustments.join(&adjustments[i])
 	}
-	bill.Adjustments = b.adjustmentsOf(parts)
 	t.unresolved, t.Counts = map[Unresolved]bool{}, Counts{}
 	return bill, err
+}
+
+// adjustmentsPerTape has the workers take about as much memory for sorting as a ledger may.
+func (b *Book) adjustmentsPerTape() int {
+	const bytesEach, fewest, most = 256, 16, 32 << 10
+	return min(max(int(b.room.MaxBytes)/len(b.workers)/bytesEach, fewest), most)
 }
 
 // stripeRows is the rows and adjustments of one stripe's tenants. It implements lines.Rows.
@@ -67,9 +72,10 @@ type stripeRows struct {
 	tags   tags.Column      // likewise
 	others map[uint32]*Line // of the tenants that the stripe lacks
 
-	adjustments []*Adjustment
-	adjusted    lines.Account // by the last of those
-	slab        memory.Slab[Adjustment]
+	earlier   adjustmentWriter
+	last      Adjustment    // which that has yet to get, if adjusting is set
+	adjusted  lines.Account // by last
+	adjusting bool
 }
 
 // fill makes a row of each of the stripe's tenants, in the given slice.
@@ -84,12 +90,12 @@ func (s *stripeRows) fill(own []Line) {
 // row returns an account's row or adjustment, which it adds if need be. Once it has been asked for another, it cannot find an adjustment again.
 func (s *stripeRows) row(a lines.Account) *Line {
 	if a.Window != s.window {
-		if s.adjusted != a || s.adjustments == nil {
-			next := &s.slab.Take(1)[0]
-			next.For, next.Tenant = a.Window, s.tenants.Value(a.Tenant)
-			s.adjusted, s.adjustments = a, append(s.adjustments, next)
+		if s.adjusted != a || !s.adjusting {
+			s.endAdjustment()
+			s.last.For, s.last.Line = a.Window, Line{Tenant: s.tenants.Value(a.Tenant)}
+			s.adjusted, s.adjusting = a, true
 		}
-		return &s.adjustments[len(s.adjustments)-1].Line
+		return &s.last.Line
 	}
 	if at := int(a.Tenant / stripes); at < len(s.stripe.index) && s.stripe.index[at] != 0 {
 		return &s.own[s.stripe.index[at]-1]
@@ -103,6 +109,21 @@ func (s *stripeRows) row(a lines.Account) *Line {
 	return s.others[a.Tenant]
 }
 
+func (s *stripeRows) endAdjustment() {
+	if s.adjusting {
+		s.earlier.add(&s.last)
+	}
+}
+
+// endAdjustments hands them over, so that a preview's hold on the rows keeps nothing of them.
+func (s *stripeRows) endAdjustments(to *Adjustments) (err error) {
+	s.endAdjustment()
+	s.earlier.flush()
+	*to, err = s.earlier.Adjustments, s.earlier.err
+	s.earlier, s.last = adjustmentWriter{}, Adjustment{}
+	return err
+}
+
 func (s *stripeRows) Adjust(a lines.Account, time *lines.Time) {
 	s.row(lines.Account{Window: s.window, Tenant: a.Tenant}) // which it has even if its adjustments cancel each other
 	s.row(a).Usage = usageOf(time)
@@ -112,55 +133,10 @@ func (s *stripeRows) Time(a lines.Account) lines.Time { return s.row(a).time() }
 
 func (s *stripeRows) Complete(a lines.Account, sizes, meters []lines.Named, list lines.List) {
 	row := s.row(a)
+	if a.Window == s.window && s.adjusting { // they share their memory with the sums of many adjustments
+		sizes, meters = slices.Clone(sizes), slices.Clone(meters)
+	}
 	row.Sizes, row.Meters, row.Lines = sizes, meters, list
-}
-
-// adjustmentsOf takes the stripes' adjustments, and puts them in order. A passed host's return can bring millions.
-func (b *Book) adjustmentsOf(parts []stripeRows) []Adjustment {
-	const nanosPerAdjustment = 100
-	byWindow, count := map[event.Time][]*Adjustment{}, 0
-	for _, own := range takeByTenant(parts) {
-		for _, a := range own.adjustments {
-			byWindow[a.For] = append(byWindow[a.For], a)
-		}
-		count += len(own.adjustments)
-	}
-	if count == 0 {
-		return nil
-	}
-	all, windows, starts := make([]Adjustment, count), slices.Sorted(maps.Keys(byWindow)), []int{0}
-	for i, window := range windows {
-		starts = append(starts, starts[i]+len(byWindow[window]))
-	}
-	_ = b.pool.Do(len(windows), count*nanosPerAdjustment, func(_, i int) error {
-		for j, a := range byWindow[windows[i]] {
-			all[starts[i]+j] = *a
-		}
-		return nil
-	})
-	return all
-}
-
-type tenantAdjustments struct {
-	tenant      string
-	adjustments []*Adjustment
-}
-
-// takeByTenant takes the stripes' adjustments, in the order of their tenants. A stripe has each tenant's together,
-// and a return adjusts hundreds of windows for each, so it is the tenants that are sorted.
-func takeByTenant(parts []stripeRows) (all []tenantAdjustments) {
-	for i := range parts {
-		for rest := parts[i].adjustments; len(rest) > 0; {
-			n := 1
-			for n < len(rest) && rest[n].Tenant == rest[0].Tenant {
-				n++
-			}
-			all, rest = append(all, tenantAdjustments{rest[0].Tenant, rest[:n]}), rest[n:]
-		}
-		parts[i].adjustments, parts[i].slab = nil, memory.Slab[Adjustment]{}
-	}
-	slices.SortFunc(all, func(a, b tenantAdjustments) int { return strings.Compare(a.tenant, b.tenant) })
-	return all
 }
 
 func compareUnresolved(a, b Unresolved) int {

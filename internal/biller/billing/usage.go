@@ -84,8 +84,8 @@ func (l *Line) AppendContent(dst []byte) []byte {
 
 // Bill is what a window closes with.
 type Bill struct {
-	Lines       []Line       // in no order; they include the adjustments
-	Adjustments []Adjustment // by window and then tenant
+	Lines       []Line // in no order; they include the adjustments
+	Adjustments Adjustments
 	Unresolved  []Unresolved // in order
 	Counts
 	Early Earlier
@@ -93,19 +93,13 @@ type Bill struct {
 	Forgetful bool
 	Finds     Finds // only a whole window has them
 
-	listBytes int64 // of the lines of its rows and adjustments
+	listBytes int64 // of its adjustments, and of all lines
 }
 
-// Weight is the number of the bill's rows, plus about that of their lines. Long lines count for more.
+// Weight is the number of the bill's rows, plus about that of its lines and adjustments. Long lines count for more.
 func (b *Bill) Weight() int {
 	const lineBytes = 35
 	return len(b.Lines) + int(b.listBytes/lineBytes)
-}
-
-// Adjustment is a correction to an earlier window.
-type Adjustment struct {
-	For event.Time // the start of that window
-	Line
 }
 
 // Counts tell of what a daemon may be doing wrong. A late event can take back what an earlier window counted.

@@ -109,9 +109,9 @@ func (c *Closer) closedBefore(part *Window) billing.Progress {
 func (c *Closer) Admit(part *Window) (fresh, repeated *Window) {
 	defer func() { part.source = nil }()
 	has := c.Has(part)
-	adjustments, unresolved := len(part.Adjustments), len(part.Unresolved)+len(c.disputes)
+	adjustments, unresolved := part.Adjustments.Len(), len(part.Unresolved)+len(c.disputes)
 	c.dropCommitted(part)
-	part.Early.Adjustments += int64(adjustments - len(part.Adjustments))
+	part.Early.Adjustments += int64(adjustments - part.Adjustments.Len())
 	part.Early.Unresolved += int64(unresolved - len(part.Unresolved) - len(c.disputes))
 	switch {
 	case part.End <= c.saved.ClosedThrough:
@@ -173,7 +173,7 @@ func (c *Closer) dropCommitted(w *Window) {
 		}
 	}
 	w.Lines = lacking
-	w.Adjustments = slices.DeleteFunc(w.Adjustments, func(a billing.Adjustment) bool { return closed.Of(a.Tenant) >= w.End })
+	w.Adjustments.Drop(func(tenant string) bool { return closed.Of(tenant) >= w.End })
 	w.Unresolved = slices.DeleteFunc(w.Unresolved, func(u billing.Unresolved) bool {
 		committed := closed.Of(u.Tenant) >= w.End
 		if committed {

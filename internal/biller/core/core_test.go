@@ -165,7 +165,7 @@ func (x *trial) finish() *memdb.Biller {
 }
 
 func (x *trial) adjustments(w *core.Window) (rows []billing.Row) {
-	for _, a := range w.Adjustments {
+	for _, a := range memdb.AdjustmentsOf(w) {
 		rows = append(rows, billingtest.RowOf(&a.Line, a.For, a.For.Add(x.Window)))
 	}
 	return rows
@@ -353,7 +353,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 					spills, runs = spills+x.db.Spills, runs+len(b.Book().Runs)
 					stows += len(x.files) - x.db.Spills
 					for _, w := range x.db.Windows {
-						adjustments += len(w.Adjustments)
+						adjustments += w.Adjustments.Len()
 					}
 				})
 			}

@@ -72,13 +72,15 @@ type formerWindow struct {
 func thawWindows(frozen []formerWindow) (windows []*core.Window) {
 	for _, f := range frozen {
 		w := &core.Window{Start: f.Start, End: f.End, Tallies: f.Tallies, Closed: f.Closed}
+		var adjustments []billing.Adjustment
 		for _, row := range f.Rows {
 			if line := (billing.Line{Tenant: row.Tenant, Usage: row.Usage}); row.For == event.Unset {
 				w.Lines = append(w.Lines, line)
 			} else {
-				w.Adjustments = append(w.Adjustments, billing.Adjustment{For: row.For, Line: line})
+				adjustments = append(adjustments, billing.Adjustment{For: row.For, Line: line})
 			}
 		}
+		w.Adjustments = billing.NewAdjustments(adjustments...)
 		windows = append(windows, w)
 	}
 	return windows

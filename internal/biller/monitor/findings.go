@@ -23,7 +23,7 @@ func (m *Monitor) Committed(w *core.Window) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	f, now := &m.findings, event.TimeOf(time.Now())
-	f.adjustments += len(w.Adjustments)
+	f.adjustments += w.Adjustments.Len()
 	if f.unresolved == nil {
 		f.unresolved = map[billing.Reason]int{}
 	}

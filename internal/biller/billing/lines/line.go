@@ -123,11 +123,12 @@ func (l *Line) Read(r *varint.Reader) {
 	for i := range l.Time {
 		l.Time[i] = wide.Read(r)
 	}
-	l.Sizes = readNamed(l.Sizes[:0], r)
-	l.Meters = readNamed(l.Meters[:0], r)
+	l.Sizes = ReadNamed(l.Sizes[:0], r)
+	l.Meters = ReadNamed(l.Meters[:0], r)
 }
 
-func readNamed(dst []Named, r *varint.Reader) []Named {
+// ReadNamed appends what AppendNamed wrote. The names point into the reader's bytes.
+func ReadNamed(dst []Named, r *varint.Reader) []Named {
 	for range r.UpTo(r.Len()) {
 		dst = append(dst, Named{ident.Borrow(r.Sized()), wide.Read(r)})
 	}

@@ -100,7 +100,7 @@ func (db *DB) posted(tenant string, from, to event.Time, visit func(billing.Row,
 				visit(line.Row(w.Start, w.End), event.Unset)
 			}
 		}
-		for _, a := range w.Adjustments {
+		for _, a := range AdjustmentsOf(w) {
 			if a.Tenant == tenant {
 				visit(a.Row(w.Start, w.End), a.For)
 			}
@@ -197,15 +197,21 @@ func (db *DB) withParts(w *core.Window) *core.Window {
 	db.Parts = slices.DeleteFunc(db.Parts, func(part *core.Window) bool {
 		if part.Start == w.Start {
 			w.Lines = append(w.Lines, part.Lines...)
-			w.Adjustments = append(w.Adjustments, part.Adjustments...)
+			w.Adjustments = billing.NewAdjustments(append(AdjustmentsOf(w), AdjustmentsOf(part)...)...)
 			w.Unresolved = append(w.Unresolved, part.Unresolved...)
 		}
 		return part.Start == w.Start
 	})
-	slices.SortFunc(w.Adjustments, func(a, b billing.Adjustment) int {
-		return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant))
-	})
 	return w
+}
+
+// AdjustmentsOf returns all of a window's. It panics if their scratch file fails.
+func AdjustmentsOf(w *core.Window) []billing.Adjustment {
+	all, err := w.Adjustments.All()
+	if err != nil {
+		panic(err)
+	}
+	return all
 }
 
 // Biller is one run of a biller. To kill it, drop it.

@@ -284,7 +284,7 @@ func (a *actor) noteClosed(w *core.Window) {
 	if w.Closed != nil { // only some tenants' rows
 		return
 	}
-	c := &Closed{Start: w.Start, End: w.End, At: a.clocks.Timeline().True(), CompleteThrough: w.CompleteThrough, Passed: len(w.Passed), Adjustments: len(w.Adjustments)}
+	c := &Closed{Start: w.Start, End: w.End, At: a.clocks.Timeline().True(), CompleteThrough: w.CompleteThrough, Passed: len(w.Passed), Adjustments: w.Adjustments.Len()}
 	if c.Passed > 0 {
 		c.FirstPassed = w.Passed[0].Host
 	}
