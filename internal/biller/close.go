@@ -109,7 +109,6 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 }
 
 func (c *closing) take(ctx context.Context, j job) error {
-	defer c.writer.labour.bill()()
 	c.atLeisure.Store(false)
 	if c.unkeptParts.windows > 0 && (j.part == nil || j.part.Start() < c.unkeptParts.through) { // it cannot share their commit
 		if err := c.checkpoint(); err != nil {
@@ -118,7 +117,7 @@ func (c *closing) take(ctx context.Context, j job) error {
 	}
 	var outcome core.Outcome
 	var err error
-	began := time.Now()
+	began, billed := time.Now(), c.writer.labour.bill()
 	switch {
 	case j.sealed != nil:
 		last := j.sealed.Start < j.sealed.End && j.sealed.End == j.sealed.End.Window(c.window)
@@ -136,14 +135,13 @@ func (c *closing) take(ctx context.Context, j job) error {
 		c.hasPart.Store(false)
 		c.Log.Log(ctx, levelOfStage(true, began), "billed a part", "took", time.Since(began))
 	}
-	if err != nil {
+	if billed(); err != nil {
 		return err
 	}
 	c.unclosed.Add(-1)
 	signal(c.freed)
 	c.unsaved, c.billedAt, c.billingTook = true, time.Now(), time.Since(began)
 	c.unkeptFor += c.billingTook
-	c.writer.labour.advance()
 	c.checkMemory(c.closer.Book())
 	if outcome.First != nil {
 		err = c.commitFirst(ctx, outcome.First)

@@ -5,48 +5,62 @@ import (
 	"time"
 )
 
-// labour is what a leader tells a standby of its work. It is safe for concurrent use.
+// labour is what a leader tells a standby of its work.
 type labour struct {
-	billing    atomic.Bool  // whether the closing stage is billing or saving
-	rereading  atomic.Int32 // how many of its tasks wait for a cell meanwhile
-	billed     atomic.Bool  // whether it has done some of that since the last report
-	advancedAt atomic.Int64 // when a close last came nearer, in Unix nanoseconds
+	billing   activity     // the closing stage bills or saves
+	writing   activity     // a commit or a stream waits for the database
+	rereading atomic.Int32 // how many of the closing stage's tasks wait for a cell
 }
 
-// advance notes that a close has come nearer.
-func (l *labour) advance() { l.advancedAt.Store(time.Now().UnixNano()) }
+// activity is work that goes in steps. It is safe for concurrent use.
+type activity struct {
+	underway   atomic.Int32
+	ended      atomic.Bool  // a step, since the last report
+	advancedAt atomic.Int64 // in Unix nanoseconds
+}
 
-// bill notes that the closing stage is busy, until done is called.
-func (l *labour) bill() (done func()) {
-	was := l.billing.Swap(true)
+// begin notes a step, which lasts until end is called.
+func (a *activity) begin() (end func()) {
+	a.underway.Add(1)
 	return func() {
-		l.billing.Store(was)
-		l.billed.Store(true)
-		l.advance()
+		a.ended.Store(true)
+		a.underway.Add(-1)
 	}
 }
 
-// reread notes that billing waits for a cell, until done is called. That is no work, as a standby may reach a cell that the leader cannot.
-func (l *labour) reread() (done func()) {
+// advance notes that a close has come nearer.
+func (a *activity) advance() { a.advancedAt.Store(time.Now().UnixNano()) }
+
+// report says whether there has been a step since the last report, and an advance within some time.
+func (a *activity) report(within time.Duration) bool {
+	return (a.ended.Swap(false) || a.underway.Load() > 0) && time.Since(time.Unix(0, a.advancedAt.Load())) < within
+}
+
+// bill notes a step of the closing stage.
+func (l *labour) bill() (end func()) {
+	l.billing.advance()
+	return l.billing.begin()
+}
+
+// reread notes that billing waits for a cell. Only each answer is work, as a standby may reach a cell that the leader cannot.
+func (l *labour) reread() (end func()) {
 	l.rereading.Add(1)
 	return func() { l.rereading.Add(-1) }
 }
 
 // isClosing reports whether a finished bill, or a checkpoint that must come before any, is yet to be committed.
-func (w *writer) isClosing() bool {
+// It also reports whether that waits only for the database, and not for the closing stage.
+func (w *writer) isClosing() (closing, onlyWrites bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.windows) > 0 || w.awaited
+	return len(w.windows) > 0 || w.awaited, w.closing || w.awaited || w.awaitsSave()
 }
 
 // working is a vigil.Working. A close counts for however long it takes, provided that it keeps coming nearer.
 func (w *writer) working() (working, closing bool) {
-	closing = w.isClosing()
-	l := &w.labour
-	if closing {
-		working = time.Since(time.Unix(0, l.advancedAt.Load())) < deferencesForWork*w.deference
-	} else {
-		working = l.billed.Swap(false) || l.billing.Load() && l.rereading.Load() == 0
-	}
-	return working, closing
+	l, patience := &w.labour, deferencesForWork*w.deference
+	billing := l.billing.ended.Load() || l.rereading.Load() == 0
+	billing = l.billing.report(patience) && billing
+	closing, onlyWrites := w.isClosing()
+	return l.writing.report(patience) && closing || billing && !onlyWrites, closing
 }

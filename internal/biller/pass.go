@@ -265,7 +265,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	w.finish()
 	stages.Wait()
 	w.ahead.Load().end()
-	if isRivals(context.Cause(reading)) && w.isClosing() {
+	if closing, _ := w.isClosing(); closing && isRivals(context.Cause(reading)) {
 		p.lostCloses++
 	}
 	return context.Cause(reading)
@@ -279,7 +279,10 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				defer w.labour.reread()()
-				return p.reread(ctx, cell, since, filter, visit)
+				return p.reread(ctx, cell, since, filter, func(batch billing.Batch) bool {
+					w.labour.bill()()
+					return visit(batch)
+				})
 			},
 			Posted: w.posted, History: p.History, Now: func() event.Time { return event.TimeOf(time.Now()) }, CloseAt: p.pin.CloseAt,
 		},

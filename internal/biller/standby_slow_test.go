@@ -141,9 +141,12 @@ func TestBug5101AWindowThatIsSlowToStageClosesWithAStandby(t *testing.T) {
 		}
 	})
 	config := Config{DB: slowed, deference: time.Second}
-	leader := startMember(t, config, h, minute(1))
+	start := func() *member {
+		return startOnCells(t, config, []*fakeCell{inSteps(cellsOf(h, 1)[0], minute(1), h.End)}, minute(1))
+	}
+	leader := start()
 	leader.await(t, minute(1))
-	standby := startMember(t, config, h, minute(1))
+	standby := start()
 	testkit.Eventually(t, "a standby", standby.standsBy.Load)
 	slow.Store(true)
 	leader.allow(h.End)

@@ -149,13 +149,15 @@ func (w *writer) stream(ctx context.Context, store *billdb.Streams, number int) 
 		if err != nil {
 			return err
 		}
-		if err := w.ask(ctx, func(ctx context.Context) error { return store.Put(ctx, number, pages, progress) }); err != nil {
+		written := w.labour.writing.begin()
+		err = w.ask(ctx, func(ctx context.Context) error { return store.Put(ctx, number, pages, progress) })
+		if written(); err != nil {
 			return err
 		}
 		w.own.noteCommitted(pages)
 		_ = w.update(ctx, nil, func() {
 			if queue.noteStored(batch); queue == &w.state || batch[0].awaited {
-				w.labour.advance()
+				w.labour.writing.advance()
 			}
 		})
 	}

@@ -150,6 +150,7 @@ func (w *writer) hasWindows() bool {
 
 // stageCheckpoint queues one whose pages have been queued.
 func (w *writer) stageCheckpoint(checkpoint *core.Checkpoint, awaited bool) {
+	w.labour.writing.advance()
 	_ = w.update(w.ctx, nil, func() {
 		queued := queuedCheckpoint{Checkpoint: checkpoint, awaited: awaited}
 		if n := len(w.windows); n > 0 {
@@ -173,7 +174,6 @@ func (w *writer) hasStaged() bool {
 func (w *writer) isStored() bool { return len(w.checkpoints)+len(w.tenants) == 0 && w.state.isEmpty() }
 
 func (w *writer) awaitStaged() error {
-	w.labour.advance()
 	_ = w.update(w.ctx, nil, func() { w.awaited = true })
 	return w.update(w.ctx, w.isStored, func() { w.awaited = false })
 }
@@ -196,7 +196,6 @@ func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true
 // lead lets the writer begin to commit. It takes the inheritance.
 func (w *writer) lead(left *transcript.Progress) {
 	w.recorder.Lead(left)
-	w.labour.advance()
 	w.vigil.Report(w.working)
 	w.lastLead.Store(w.session.Lead())
 	_ = w.update(w.ctx, nil, func() { w.leads = true })
@@ -325,7 +324,9 @@ func (w *writer) checkpointAfter(windows int) (next *core.Checkpoint) {
 }
 
 func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core.Window) error {
-	asked, savesBook := time.Now(), write.Checkpoint != nil
+	asked, savesBook, written := time.Now(), write.Checkpoint != nil, sync.OnceFunc(w.labour.writing.begin())
+	defer written()
+	w.labour.writing.advance()
 	if w.neverSaves && w.hasClosed {
 		write.Checkpoint = nil
 	}
@@ -350,7 +351,7 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 		write.OnStaging = func(pages int64) {
 			if timerOf(ctx).restart(); pages > furthest.Load() {
 				furthest.Store(pages)
-				w.labour.advance()
+				w.labour.writing.advance()
 			}
 		}
 		return w.session.Write(ctx, write)
@@ -364,7 +365,6 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 		w.advertiseBase(now)
 	}
 	w.noteClosed(w.session)
-	w.labour.advance()
 	if len(write.Windows) > 0 {
 		w.onClosed(w.closed.Tenants)
 	}
@@ -373,11 +373,13 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 		w.inherited = nil
 		w.vigil.Need(nil)
 	}
+	written()
 	w.announce(write.Windows)
 	lines := 0
 	for _, window := range write.Windows {
 		lines += window.Weight()
 	}
+	defer w.labour.writing.begin()()
 	defer w.session.Tidy(w.ctx)
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
