@@ -89,12 +89,14 @@ func writeOddHours(t *testing.T, db *DB, r *rand.Rand, hours int) (all []billing
 			all = append(all, rowOfHour(&rows[i], n))
 		}
 		// A row includes its adjustments, so a sum must not count these.
+		var adjustments []billing.Adjustment
 		for _, adjusted := range []int{n - 1 - 3 - r.IntN(hours), n - 1 - r.IntN(3)} {
 			for _, row := range oddRows(r, r.IntN(14)) {
 				row.Events = 0
-				write.Windows[0].Adjustments = append(write.Windows[0].Adjustments, billing.Adjustment{For: hourStart(adjusted), Line: row})
+				adjustments = append(adjustments, billing.Adjustment{For: hourStart(adjusted), Line: row})
 			}
 		}
+		write.Windows[0].Adjustments = billing.NewAdjustments(adjustments...)
 		session.writesText = n < 20
 		testkit.Check(t, session.Write(t.Context(), write))
 	}

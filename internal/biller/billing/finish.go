@@ -58,7 +58,7 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 
 // adjustmentsPerTape has the workers take about as much memory for sorting as a ledger may.
 func (b *Book) adjustmentsPerTape() int {
-	const bytesEach, fewest, most = 256, 16, 32 << 10
+	const bytesEach, fewest, most = 512, 16, 32 << 10
 	return min(max(int(b.room.MaxBytes)/len(b.workers)/bytesEach, fewest), most)
 }
 
@@ -133,7 +133,9 @@ func (s *stripeRows) Time(a lines.Account) lines.Time { return s.row(a).time() }
 
 func (s *stripeRows) Complete(a lines.Account, sizes, meters []lines.Named, list lines.List) {
 	row := s.row(a)
-	if a.Window == s.window && s.adjusting { // they share their memory with the sums of many adjustments
+	if a.Window != s.window {
+		list = list.Detach()
+	} else if s.adjusting { // they share their memory with the sums of many adjustments
 		sizes, meters = slices.Clone(sizes), slices.Clone(meters)
 	}
 	row.Sizes, row.Meters, row.Lines = sizes, meters, list

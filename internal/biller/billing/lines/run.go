@@ -139,6 +139,7 @@ type run struct {
 	wordsRoom int               // how many more bytes of words it may keep
 	// parts has, by the place of each List with more than one part, where its later parts begin.
 	parts map[place][]place
+	origin *run // if it is an excerpt of that
 }
 
 // place is where an entry begins in a run.
@@ -317,8 +318,9 @@ func (r *Reader) Each(list List, visit func(*Line) error) error {
 	}
 	c := r.cursors[list.run]
 	if c == nil {
-		c = &cursor{run: list.run}
-		r.cursors[list.run] = c
+		if c = (&cursor{run: list.run}); list.run.origin == nil { // an excerpt has only one List
+			r.cursors[list.run] = c
+		}
 	}
 	c.seek(list.first)
 	for range list.count {
