@@ -58,10 +58,9 @@ func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	losses := lossWatch{biller: p.biller, slot: i}
 	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
 		p.tails[i].received()
-		if err := losses.note(ctx, page.Notices); err != nil {
+		if err := p.losses[i].note(ctx, page.Notices); err != nil {
 			return err
 		}
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {

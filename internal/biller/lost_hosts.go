@@ -3,6 +3,7 @@ package biller
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -10,27 +11,44 @@ import (
 )
 
 // lossWatch stores a cell's losses and drops as it reads of them, so that they are known while the cell is down.
-// It also notes when a lost epoch's journal turns up.
+// It also notes when a lost epoch's journal turns up. A standby stores them only when it takes over: if it froze in a write
+// to SQLite, it would stop the leader.
 type lossWatch struct {
 	*biller
 	slot int
 	lost billdb.LostHosts // of this cell; nil until it has been read
+
+	mu       sync.Mutex
+	standsBy bool
+	drops    []cell.Drop      // that it has yet to store
+	changed  billdb.LostHosts // likewise
+}
+
+func (p *pass) newLossWatches(standsBy bool) (watches []*lossWatch) {
+	for slot := range p.pin.Cells {
+		watches = append(watches, &lossWatch{biller: p.biller, slot: slot, standsBy: standsBy})
+	}
+	return watches
 }
 
 func (w *lossWatch) note(ctx context.Context, notices []cell.Notice) error {
-	name := w.pin.Cells[w.slot].Name
-	if err := w.noteDrops(ctx, name, notices); err != nil {
-		return err
+	if len(notices) == 0 {
+		return nil
 	}
-	if w.lost == nil && len(notices) > 0 {
+	name := w.pin.Cells[w.slot].Name
+	if w.lost == nil {
 		known, err := query(ctx, w.biller, w.db.LostHosts)
 		if err != nil {
 			return err
 		}
 		w.lost = slices.DeleteFunc(append(billdb.LostHosts{}, known...), func(h billdb.LostHost) bool { return h.Cell != name })
 	}
+	var drops []cell.Drop
 	var changed billdb.LostHosts
 	for _, n := range notices {
+		if n.Drop != nil {
+			drops = append(drops, *n.Drop)
+		}
 		if n.Kind == cell.NoticeLost && n.Loss != nil {
 			// This also takes back a return that a second reading has made of an enrolment from before the loss.
 			lost := billdb.LostHost{Loss: billdb.Loss{Cell: name, Loss: *n.Loss}}
@@ -44,24 +62,34 @@ func (w *lossWatch) note(ctx context.Context, notices []cell.Notice) error {
 			}
 		}
 	}
-	if len(changed) == 0 {
-		return nil
-	}
-	return w.ask(ctx, func(ctx context.Context) error { return w.db.NoteLostHosts(ctx, changed) })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.drops, w.changed = append(w.drops, drops...), append(w.changed, changed...)
+	return w.store(ctx)
 }
 
-func (w *lossWatch) noteDrops(ctx context.Context, name string, notices []cell.Notice) error {
-	var drops []cell.Drop
+// lead stores what a standby has gathered. It must come before a checkpoint that has read past that.
+func (w *lossWatch) lead(ctx context.Context) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.standsBy = false
+	return w.store(ctx)
+}
+
+// store is called under the lock.
+func (w *lossWatch) store(ctx context.Context) (err error) {
 	closed := w.reached.Load().Whole
-	for _, n := range notices {
-		if n.Drop != nil && n.Drop.To >= closed {
-			drops = append(drops, *n.Drop)
-		}
-	}
-	if len(drops) == 0 {
+	if w.drops = slices.DeleteFunc(w.drops, func(d cell.Drop) bool { return d.To < closed }); w.standsBy {
 		return nil
 	}
-	return w.ask(ctx, func(ctx context.Context) error { return w.db.NoteDrops(ctx, name, drops, closed) })
+	if len(w.drops) > 0 {
+		err = w.ask(ctx, func(ctx context.Context) error { return w.db.NoteDrops(ctx, w.pin.Cells[w.slot].Name, w.drops, closed) })
+	}
+	if err == nil && len(w.changed) > 0 {
+		err = w.ask(ctx, func(ctx context.Context) error { return w.db.NoteLostHosts(ctx, w.changed) })
+	}
+	w.drops, w.changed = nil, nil
+	return err
 }
 
 // goesOnFrom reports whether the cell says that an epoch has the journal of an earlier one.

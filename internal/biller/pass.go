@@ -36,7 +36,8 @@ type pass struct {
 	vigil    *vigil.Vigil
 	recorder *transcript.Recorder // see keep.go
 	tails    []*tail              // by slot
-	encoder  transcript.Encoder   // for those
+	losses   []*lossWatch         // likewise
+	encoder  transcript.Encoder   // for the tails
 	copier   copier
 	jobs     chan job // from folding to closing
 	pace     backlogPace
@@ -200,6 +201,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	if err != nil {
 		return err
 	}
+	p.losses = p.newLossWatches(standby != nil)
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		err := w.run()
@@ -276,7 +278,8 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 		From: p.From, ByTenant: p.ByTenant,
 		Options: billing.Options{
 			Window: p.window, MaxBytes: p.bookBytes(), MaxDormant: p.maxDormant(), Scratch: p.scratch, TrailBytes: p.trailBytes(),
-			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
+			FreeScratch: p.shortenTails,
+			Pages:       w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				defer w.labour.reread()()
 				return p.reread(ctx, cell, since, filter, func(batch billing.Batch) bool {

@@ -235,6 +235,11 @@ func (c *closing) takeOver(why string) error {
 	if soonest := time.Now().Add(longestHush); c.checkpointAt.Before(soonest) { // a close may be waiting
 		c.checkpointAt, c.staleAt = soonest, max(c.staleAt, c.closer.Book().AsOf.Add(longestHush))
 	}
+	for _, losses := range c.losses {
+		if err := losses.lead(w.ctx); err != nil {
+			return err
+		}
+	}
 	c.noteStandby(false)
 	w.lead(left)
 	return c.recallFindings(w.ctx)

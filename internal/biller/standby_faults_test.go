@@ -5,13 +5,16 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 func TestBug905AStandbyNamesAScratchDirectoryThatFails(t *testing.T) {
@@ -143,4 +146,33 @@ func TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover(t *testi
 	testkit.Must(pool.Exec("UPDATE running_billers SET renewed_at = now() - interval '2s' WHERE name = $1", frozen.Name()))
 	standby.await(t, h.End)
 	checkBills(t, dsn, h, billingtest.Start)
+}
+
+// A standby that froze in such a write would hold SQLite's one lock.
+func TestBug5136AStandbyStoresDropsAndLossesOnlyOnceItTakesOver(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, config := shortLivesFor(3), tempDB(t)
+		db := testkit.Must(billdb.Open(t.Context(), config.DB))
+		defer db.Close()
+		stored := func() int {
+			time.Sleep(2 * time.Second) // in the bubble, so all that can happen by then has
+			return len(testkit.Must(db.DropsSince(t.Context(), minute(0)))) + len(testkit.Must(db.LostHosts(t.Context())))
+		}
+		leader := startMember(t, config, h, minute(1))
+		stored()
+		ahead := stalledAt(cellsOf(h, 1)[0], minute(1))
+		last := ahead.pages[len(ahead.pages)-1]
+		last.Cursor.Index++
+		ahead.pages = append(ahead.pages, reader.Page{Cursor: last.Cursor, Level: last.Level, Watermark: last.Watermark, Notices: []cell.Notice{
+			{Drop: &cell.Drop{To: minute(2)}}, {Kind: cell.NoticeLost, Loss: &cell.Loss{To: minute(2)}},
+		}})
+		standby := startOnCells(t, config, []*fakeCell{ahead}, h.End)
+		if n := stored(); n != 0 || !standby.standsBy.Load() {
+			t.Errorf("%d are stored by a standby that %s", n, standby.story())
+		}
+		if leader.stop(); stored() != 2 {
+			t.Errorf("they are not stored by a standby that %s", standby.story())
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -36,6 +37,7 @@ type tail struct {
 	dropped     int        // so many earlier ones have gone
 	tables      tailTables
 	held, bytes int
+	ceiling     int // for bytes, from when the disk was full until a slice takes some pages; or 0
 	reach       cell.Cursor
 	heardAt     time.Time
 	unstored    bool
@@ -100,8 +102,8 @@ func (t *tail) add(batches []billing.Batch) {
 		t.held, t.bytes = t.held+len(page.content)-had, t.bytes+len(page.content)-had
 	}
 	t.unstored, t.heardAt = true, time.Now()
-	for t.bytes > t.maxBytes || t.held > t.maxHeld {
-		if t.bytes > t.maxBytes || t.spool() != nil { // a full disk costs only what the loss of a cell would
+	for most := cmp.Or(t.ceiling, t.maxBytes); t.bytes > most || t.held > t.maxHeld; {
+		if t.bytes > most || t.spool() != nil { // a full disk costs only what the loss of a cell would
 			t.dropFirst()
 		}
 	}
@@ -141,8 +143,42 @@ func (t *tail) skipTo(from event.Time) {
 	defer t.mu.Unlock()
 	for len(t.pages) > 0 && t.pages[0].latest < from {
 		t.dropFirst()
+		t.ceiling = 0
 	}
 	t.tables.dropBefore(t.dropped)
+}
+
+// shortenTails is billing.Options.FreeScratch. A tail is only a precaution, so the longest gives up its oldest file.
+func (p *pass) shortenTails() (freed bool) {
+	slot, most := 0, 0
+	for i, t := range p.tails {
+		t.mu.Lock()
+		if t.bytes-t.held > most {
+			slot, most = i, t.bytes-t.held
+		}
+		t.mu.Unlock()
+	}
+	if most > 0 {
+		p.tails[slot].shorten()
+		p.Log.Warn("--scratch-dir is full, so if this cell is lost, some of what was read of it goes too", "cell", p.pin.Cells[slot].Name)
+	}
+	return most > 0
+}
+
+func (t *tail) shorten() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for oldest := t.oldestFile(); oldest != nil && t.oldestFile() == oldest; {
+		t.dropFirst()
+	}
+	t.ceiling = max(t.bytes, t.maxHeld, 1)
+}
+
+func (t *tail) oldestFile() *spool {
+	if t.spooled == 0 {
+		return nil
+	}
+	return t.pages[0].file
 }
 
 // received notes that the cell has given a page. The cell is not silent while that waits.

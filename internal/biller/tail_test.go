@@ -3,9 +3,12 @@ package biller
 import (
 	"cmp"
 	"database/sql"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -140,5 +144,63 @@ func TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd(t *testing.T) {
 				checkBills(t, killed.DB, h, billingtest.Start)
 			})
 		})
+	}
+}
+
+// fullDisk fails a write that would take its files past so many bytes in all.
+type fullDisk struct{ room *int64 }
+
+type fileOnFullDisk struct {
+	billing.Scratch
+	fullDisk
+	size int64
+}
+
+func (f *fileOnFullDisk) WriteAt(data []byte, at int64) (int, error) {
+	growth := max(at+int64(len(data))-f.size, 0)
+	if growth > *f.room {
+		return 0, syscall.ENOSPC
+	}
+	f.size, *f.room = f.size+growth, *f.room-growth
+	return len(data), nil
+}
+
+func (f *fileOnFullDisk) Close() error {
+	*f.room += f.size
+	return nil
+}
+
+func TestBug5107ATailLeavesAFullScratchDiskToWhatBillingNeeds(t *testing.T) {
+	t.Parallel()
+	const room = 3 * tailFileBytes
+	p := &pass{biller: &biller{Config: Config{Memory: 4 * room, Log: slog.New(slog.DiscardHandler)}, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, window: time.Minute}}
+	disk := fullDisk{new(int64(room))}
+	scratch := func() (billing.Scratch, error) { return &fileOnFullDisk{fullDisk: disk}, nil }
+	p.tails = p.newTails()
+	p.tails[0].scratch = scratch
+	var events event.Builder
+	events.Add(&event.Event{Type: event.Claim, Tenant: "t", Sandbox: "s", Time: minute(0)})
+	batches, _ := p.encoder.Encode([]billing.Batch{{Columns: &events.Columns, FirstSeq: 1}})
+	read := func(bytes int) {
+		for before := p.tails[0].dropped + len(p.tails[0].pages); p.tails[0].dropped+len(p.tails[0].pages) < before+bytes/tailPageBytes; {
+			p.tails[0].add(batches)
+		}
+	}
+	read(room)
+	options := p.coreConfig(t.Context(), &writer{biller: p.biller}).Options
+	options.Scratch, options.Cells = scratch, 1
+	book := billing.New(options, 1)
+	defer book.Discard()
+	spill, megabyte := testkit.Must(book.Scratch()), make([]byte, 1<<20)
+	for at := int64(0); at < room; at += int64(len(megabyte)) {
+		if _, err := spill.WriteAt(megabyte, at); err != nil {
+			t.Fatalf("billing got %d of %d bytes: %v", at, room, err)
+		}
+		if read(len(megabyte) / 8); at == tailFileBytes/2 && p.tails[0].bytes < tailFileBytes {
+			t.Errorf("the tail has kept only %d bytes", p.tails[0].bytes)
+		}
+	}
+	if _, err := spill.WriteAt(megabyte, room); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("a disk that is full gives %v", err)
 	}
 }

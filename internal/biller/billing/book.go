@@ -60,6 +60,8 @@ type Options struct {
 	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
 	Scratch  func() (memory.Scratch, error)
+	// FreeScratch, if set, frees some of the disk when a write to Scratch has failed, and reports whether it could.
+	FreeScratch func() bool
 	// TrailBytes is the scratch space for the places of recent events. With none, each renew that a step hides
 	// and a bill needs must come from Reread.
 	TrailBytes int64
@@ -139,8 +141,9 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 	b := &Book{Options: options, State: State{Edition: Edition}, Names: names}
 	if b.TrailBytes > 0 {
 		b.trails = trail.NewLog(min(b.MaxBytes/32, 64<<20), b.TrailBytes, b.Scratch)
-		b.Scratch = b.trails.Yielding()
+		b.Scratch = memory.Insisting(b.Scratch, b.trails.GiveWay)
 	}
+	b.Scratch = memory.Insisting(b.Scratch, b.FreeScratch)
 	b.room.MaxBytes, b.room.Scratch = b.MaxBytes/4, b.Scratch
 	b.totals = newTotals(b.room.NewLedger())
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)

@@ -138,7 +138,7 @@ type run struct {
 	numbers   map[string]uint64 // of the words, until it is finished
 	wordsRoom int               // how many more bytes of words it may keep
 	// parts has, by the place of each List with more than one part, where its later parts begin.
-	parts map[place][]place
+	parts  map[place][]place
 	origin *run // if it is an excerpt of that
 }
 

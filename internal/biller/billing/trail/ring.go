@@ -116,3 +116,12 @@ func (r *ring) close() {
 		_ = r.file.Close() // nothing in it matters any more
 	}
 }
+
+// GiveWay is for memory.Insisting. The Log's file only saves time, so it is given up.
+func (l *Log) GiveWay() (freed bool) {
+	l.ring.mu.Lock()
+	defer l.ring.mu.Unlock()
+	freed = l.ring.file != nil
+	l.ring.dropFile()
+	return freed
+}
