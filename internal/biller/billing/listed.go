@@ -2,6 +2,9 @@ package billing
 
 import (
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +35,9 @@ const undatedRun Reason = "undated run"
 // disputedStays is UnknownSize for a listing whose amount is a count of stays.
 const disputedStays Reason = "disputed stays"
 
+// onward follows the reason of a listing whose amount is for its window and for each later one.
+const onward = " onward"
+
 var reasonOfDoubt = [...]Reason{rules.UnwatchedTime: Unwatched, rules.GuessedTime: Guessed, rules.DisputedTerms: disputedStays}
 
 // listDifference counts the time that the rules list now, less what they listed before the slice.
@@ -41,12 +47,9 @@ func (w *worker) listDifference(sb *state.Sandbox, arrivals []fold.Arrival, befo
 	}
 	name := strings.Clone(nameOf(sb, arrivals))
 	add := func(l rules.Listing, sign int64) {
-		reason := reasonOfDoubt[l.Why]
-		for from := max(l.From, w.book.Since); from < l.To; {
-			window := from.Window(w.book.Window)
-			end := min(l.To, window+w.book.Length)
-			w.addListed(listing{account{window, sb.Tenant}, reason, name}, sign*int64(end-from))
-			from = end
+		if from := max(l.From, w.book.Since); from < l.To {
+			w.listFrom(from, listing{account{tenant: sb.Tenant}, reasonOfDoubt[l.Why], name}, sign)
+			w.listFrom(l.To, listing{account{tenant: sb.Tenant}, reasonOfDoubt[l.Why], name}, -sign)
 		}
 	}
 	for _, l := range before {
@@ -55,6 +58,14 @@ func (w *worker) listDifference(sb *state.Sandbox, arrivals []fold.Arrival, befo
 	for _, l := range after {
 		add(l, 1)
 	}
+}
+
+// listFrom adds all the time from an instant on, in every window, or takes it back. So a span costs the same however long it is.
+func (w *worker) listFrom(from event.Time, l listing, sign int64) {
+	l.window = from.Window(w.book.Window)
+	w.addListed(l, sign*int64(l.window-from))
+	l.reason += onward
+	w.addListed(l, sign*int64(w.book.Length))
 }
 
 // countUndated adds the undated runs that are due before some time, or takes them back.
@@ -105,6 +116,42 @@ func (c *Counts) of(reason Reason) *int64 {
 	return nil
 }
 
+// byStretch yields listings with no onward reason. Windows in a row that have the same amount come as the first, with their sum.
+func byStretch(listed map[listing]int64, window time.Duration) iter.Seq2[listing, int64] {
+	type amounts struct{ own, onward int64 }
+	return func(yield func(listing, int64) bool) {
+		all := map[listing]map[event.Time]amounts{} // by a listing with no window
+		for l, amount := range listed {
+			if reason, is := strings.CutSuffix(string(l.reason), onward); is {
+				of := listing{account{tenant: l.tenant}, Reason(reason), l.sandbox}
+				if all[of] == nil {
+					all[of] = map[event.Time]amounts{}
+				}
+				all[of][l.window] = amounts{onward: amount}
+			}
+		}
+		for l, amount := range listed {
+			if windows := all[listing{account{tenant: l.tenant}, l.reason, l.sandbox}]; windows != nil {
+				windows[l.window] = amounts{amount, windows[l.window].onward}
+			} else if !strings.HasSuffix(string(l.reason), onward) && !yield(l, amount) {
+				return
+			}
+		}
+		for l, windows := range all {
+			var each int64 // of the windows from l.window on
+			for _, start := range slices.Sorted(maps.Keys(windows)) {
+				if each != 0 && !yield(l, each*(int64(start-l.window)/window.Microseconds())) {
+					return
+				}
+				if l.window, each = start, each+windows[start].onward; !yield(l, each+windows[start].own) {
+					return
+				}
+				l.window = start.Add(window)
+			}
+		}
+	}
+}
+
 // finishListed turns the amounts that have grown into one unresolved entry for each sandbox and reason.
 func (t *totals) finishListed(tenants *ident.Table[string], window time.Duration) {
 	type grown struct {
@@ -112,7 +159,7 @@ func (t *totals) finishListed(tenants *ident.Table[string], window time.Duration
 		amount int64
 	}
 	sums := map[Unresolved]grown{}
-	for l, amount := range t.listed {
+	for l, amount := range byStretch(t.listed, window) {
 		if count := t.of(l.reason); count != nil {
 			*count += amount
 			continue

@@ -16,11 +16,9 @@ import (
 
 // Each sandbox gets one unresolved entry, however long its listing is.
 func TestBug4400AListingCostsTheSameForAnyNumberOfWindows(t *testing.T) {
-	var wrong error
 	if minute, hours := bytesToList(t, time.Minute), bytesToList(t, 3*time.Hour); hours > 4*minute {
-		wrong = fmt.Errorf("three hours of unwatched time allocate %d bytes, and a minute %d", hours, minute)
+		t.Errorf("three hours of unwatched time allocate %d bytes, and a minute %d", hours, minute)
 	}
-	testkit.KnownBug(t, 4400, wrong)
 }
 
 // bytesToList returns what is allocated to close a window of a second, in which a few sandboxes turn out to have been unwatched for so long.
