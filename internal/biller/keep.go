@@ -141,7 +141,7 @@ func (c *closing) retryForUnkept(err error) error {
 // flushTranscript gives the writer the rest of a window's transcript, and returns its Ending. It returns nil if that cannot extend the
 // last checkpoint, is already too long, or leaves more to write than a save would.
 func (c *closing) flushTranscript(window *core.Window) *core.Ending {
-	if c.unkept.windows > 0 || !c.closer.InLivesOf(c.last) || window.Finds.Lacking || c.hasPoured(mostBooks, c.saveBytes()) {
+	if c.unkept.windows > 0 || !c.closer.MayExtend(c.last, window) || c.hasPoured(mostBooks, c.saveBytes()) {
 		return nil
 	}
 	c.pouring.Lock()

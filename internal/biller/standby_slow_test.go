@@ -135,12 +135,12 @@ func TestBug5101AWindowThatIsSlowToStageClosesWithAStandby(t *testing.T) {
 	slowed := sendingBy(t, dsn, func() sender {
 		return func(request []byte, server io.Writer) {
 			if slow.Load() && bytes.Contains(request, []byte("COPY bill_pages")) {
-				time.Sleep(6 * time.Second)
+				time.Sleep(14 * time.Second)
 			}
 			_, _ = server.Write(request)
 		}
 	})
-	config := Config{DB: slowed, deference: time.Second}
+	config := Config{DB: slowed, deference: 2 * time.Second}
 	start := func() *member {
 		return startOnCells(t, config, []*fakeCell{inSteps(cellsOf(h, 1)[0], minute(1), h.End)}, minute(1))
 	}

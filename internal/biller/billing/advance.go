@@ -43,7 +43,8 @@ type worker struct {
 	eventCounts eventCounts
 	clerk       lines.Clerk
 	rateClerk   rates.Clerk
-	setsGiven   uint8 // by its arrivals, as in State
+	setsGiven   uint8      // by its arrivals, as in State
+	reach       event.Time // likewise, as in Finds
 	unresolved  []Unresolved
 	listed      map[listing]int64
 	counts      Counts
@@ -191,6 +192,7 @@ func (b *Book) withWorkers(r *round, run func() error) error {
 	for _, w := range b.workers {
 		r.totals.take(w)
 		b.SetsGiven |= w.setsGiven
+		b.finds.Reach, w.reach = earlier(b.finds.Reach, w.reach), event.Unset
 		cached += len(w.used)
 	}
 	_ = b.pool.Do(len(b.workers), cached*nanosPerTenant, func(_, i int) error {

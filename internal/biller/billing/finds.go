@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -24,15 +26,36 @@ type Finds struct {
 	Pages [][]byte // each has whole finds
 	// Lacking says that some are left out, so that only a saved Book has all that the window has read.
 	Lacking bool
+	// Reach is the earliest place of a late event that has a step of renews begin after it, or Unset. Another
+	// Book may have joined that step to the one before, and then needs renews for the event that this one did not.
+	Reach event.Time
 
 	bytes int64
+}
+
+// noteReach comes before any search. Finds.Reach is only for the legs that a transcript may have.
+func (w *worker) noteReach(old []rules.Step, arrivals []fold.Arrival) {
+	for i := range arrivals {
+		place := arrivals[i].Place
+		follows := func(s rules.Step) bool { return s.Kind == event.Renew && s.Place+state.Margin > place }
+		if place < w.Start && w.book.keepsFinds(w.round) && slices.ContainsFunc(old, follows) {
+			w.reach = earlier(w.reach, place)
+		}
+	}
+}
+
+// earlier returns the earlier of two times, of which either may be Unset.
+func earlier(a, b event.Time) event.Time { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+func (b *Book) keepsFinds(r *round) bool {
+	return !r.rehearsal && r.End > b.LastLegs(r.Start, fold.MostLegs)
 }
 
 // keepFind notes what a search has found so far.
 func (b *Book) keepFind(r *round, s *search) {
 	const pageBytes, memoryShare = 1 << 20, 16
 	f := &b.finds
-	if r.rehearsal || r.End <= b.LastLegs(r.Start, fold.MostLegs) || f.Lacking {
+	if !b.keepsFinds(r) || f.Lacking {
 		return
 	}
 	if s.forLabel || f.bytes > b.MaxBytes/memoryShare {

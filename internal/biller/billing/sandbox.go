@@ -38,6 +38,7 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 	}
 	w.endPrepayment(sb)
 	w.old = sb.AppendSteps(w.old[:0])
+	w.noteReach(w.old, w.arrivals)
 	need := w.rebill(sb, w.old, w.arrivals)
 	if need != nothing {
 		w.wait(sb, need)

@@ -99,7 +99,9 @@ func (b *Book) serveVisitors(r *round) error {
 					v.putOff, w.waiting = false, append(w.waiting, v)
 					continue
 				}
-				w.shard = v.shard
+				if w.shard = v.shard; v.need == past {
+					w.noteReach(v.steps, v.arrivals)
+				}
 				if v.need = w.rebill(&v.Sandbox, v.steps, v.arrivals); v.need != nothing {
 					w.enlist(v)
 					continue

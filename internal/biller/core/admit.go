@@ -26,6 +26,9 @@ func (s *Saved) closed() billing.Progress {
 // Follow takes in what another biller has committed since the Closer was loaded. The driver must have committed
 // nothing yet, and must call Follow before the Closer admits a part that it lacks, as Has says.
 func (c *Closer) Follow(now Saved) error {
+	if loaded := c.saved.Checkpoint; loaded != nil && now.Checkpoint != nil && now.Checkpoint.File != loaded.File {
+		c.savedByOther = now.Checkpoint.AsOf
+	}
 	was, closed := c.saved.closed(), now.closed()
 	moved := now.ClosedThrough != c.saved.ClosedThrough || !closed.Equal(was)
 	switch {

@@ -32,10 +32,11 @@ type Closer struct {
 	leasing   []int
 	unproven  map[int]Unproven
 
-	recorded    map[billing.Unresolved]bool       // those of Saved
-	carried     map[billing.Unresolved]event.Time // those that carry has taken, with how far the book had come
-	followed    bool                              // whether Follow has taken in windows or parts that another biller committed
-	sawRecovery bool                              // whether a slice has come from another life of a cell than the checkpoint
+	recorded     map[billing.Unresolved]bool       // those of Saved
+	carried      map[billing.Unresolved]event.Time // those that carry has taken, with how far the book had come
+	followed     bool                              // whether Follow has taken in windows or parts that another biller committed
+	savedByOther event.Time                        // how far the book has come that another biller has saved since this one was loaded, or Unset
+	sawRecovery  bool                              // whether a slice has come from another life of a cell than the checkpoint
 }
 
 // Book returns the Closer's book, whose slices only the Closer may advance.

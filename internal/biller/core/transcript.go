@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 )
@@ -63,6 +64,7 @@ func (c *Checkpoint) transcript() Transcript {
 // Ending takes a checkpoint to the end of a window, if that has reached a time in the same lives of the cells.
 type Ending struct {
 	from       event.Time
+	leastFile  int64
 	position   Checkpoint // with no State
 	Transcript            // with no Tallies
 }
@@ -71,7 +73,7 @@ type Ending struct {
 func (c *Closer) Ending(cut transcript.Cut, w *Window) (*Ending, []history.Page) {
 	last := slices.IndexFunc(cut.Stretches, func(s transcript.Stretch) bool { return s.Through >= c.book.AsOf })
 	cut.Stretches[last].Through = c.book.AsOf
-	e := &Ending{cut.From, *c.position(), Transcript{Stretches: cut.Stretches[:last+1]}}
+	e := &Ending{cut.From, c.leastFile(w), *c.position(), Transcript{Stretches: cut.Stretches[:last+1]}}
 	if count := int64(len(w.Finds.Pages)); count > 0 {
 		e.Finds = []transcript.File{{Number: c.book.Store().NewFile(), Pages: count, Latest: w.End - 1}}
 	}
@@ -89,12 +91,23 @@ func (e *Ending) Files() []int64 {
 	return transcript.Numbers(e.Pages()...)
 }
 
-// InLivesOf reports whether no cell has been recovered since a checkpoint.
-func (c *Closer) InLivesOf(last *Checkpoint) bool { return slices.Equal(c.lives, last.Lives) }
+// MayExtend reports whether a load of a checkpoint could bill a window's transcript. No cell may have been recovered since.
+func (c *Closer) MayExtend(last *Checkpoint, w *Window) bool {
+	return slices.Equal(c.lives, last.Lives) && !w.Finds.Lacking && last.File >= c.leastFile(w)
+}
+
+// leastFile is the lowest that a saved book may have, if a window's transcript is to follow it. The book that another biller has
+// saved may hide renews which a late event needs, and which this one has not had to find. Only its own book will then do.
+func (c *Closer) leastFile(w *Window) int64 {
+	if w.Finds.Reach != event.Unset && w.Finds.Reach < c.savedByOther+state.Margin {
+		return c.saved.LastFile + 1
+	}
+	return 0
+}
 
 // Meets reports whether an Ending can extend the checkpoint.
 func (c *Checkpoint) Meets(e *Ending) bool {
-	return e != nil && c.Through() >= e.from && slices.Equal(c.Lives, e.position.Lives)
+	return e != nil && c.Through() >= e.from && c.File >= e.leastFile && slices.Equal(c.Lives, e.position.Lives)
 }
 
 // Extended returns the checkpoint at the end of a later window.

@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,8 +77,5 @@ func TestBug3841ALoadAfterATakeoverReadsNoCell(t *testing.T) {
 	billThrough(standby, 3*time.Minute)
 
 	_, err := x.db.Start(x.config)
-	if err != nil && !strings.Contains(err.Error(), "the transcript lacks the events") {
-		t.Fatal(err)
-	}
-	testkit.KnownBug(t, 3841, err)
+	testkit.Check(t, err)
 }

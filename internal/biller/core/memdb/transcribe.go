@@ -84,7 +84,7 @@ func (b *Biller) pour() error {
 // transcribe leaves a checkpoint at the end of a window or a part that has just been committed.
 func (b *Biller) transcribe(w *core.Window) error {
 	last := b.db.last()
-	if w.Closed != nil || w.Finds.Lacking || !b.InLivesOf(last) {
+	if w.Closed != nil || !b.MayExtend(last, w) {
 		return b.Save()
 	}
 	cut, whole := b.recorder.Flush(last.Through(), math.MaxInt, b.Book().Store().NewFile)
