@@ -8,8 +8,8 @@
 
 **Fix.** What each search finds is stored with the transcript, and a load looks there. A load's trails go on across stretches. The rule for when to save is deleted.
 
-**What is left.** A standby's steps can be finer than the leader's saved ones, so it may make no search where a load of its first window needs one. The load then reads the cell, and lists the sandbox as `not_retained` if that is gone. 4,000 seeds did not show it, since it needs a late event that is placed just before where the standby loaded, and a save by the leader in between. `TestBug3841ALoadAfterATakeoverReadsNoCell` shows it. It lasts until the new leader's first save.
+**After a takeover.** A standby's steps can be finer than the leader's saved ones, so it may make no search where a load of its first window needs one. The load then read the cell, and listed the sandbox as `not_retained` if that was gone. Such a window now waits for the new leader's own save: one with a late event that is placed before the old leader's save, and that has a step of renews begin after it. That costs one close up to 14 s with ten million sandboxes.
 
-Two fixes were weighed and not made. Having such a window wait for a save would bring back the 14 s close, just after a takeover. Storing the renews after every late event, needed or not, cannot be whole, since the standby's trails begin where it loaded.
+Waiting after every late event was tried first, but it also held up closes whose finds suffice. Storing the renews after every late event cannot be whole, since the standby's trails begin where it loaded.
 
-**Test.** `TestBillsAreTheSameWhenEachStartLoadsATranscript`, which is seeded, and fails if a load reads a cell.
+**Tests.** `TestBug3841ALoadAfterATakeoverReadsNoCell`, and `TestBillsAreTheSameWhenEachStartLoadsATranscript`, which is seeded, and fails if a load reads a cell.

@@ -1,0 +1,15 @@
+# Bug 5100: a biller and its standby took turns in a backlog, and closed nothing
+
+**Area.** biller
+
+**Found by** a model-run test of 0.6.0 on real processes.
+
+**Showed.** One biller closed a backlog of 134 windows in 53 s. With a standby, 28 closed in 101 s, with five takeovers. With hourly windows none closed.
+
+**Cause.** The leader held its finished windows, for as long as more were queued, so that they could share one save. The standby saw no write for 10 s and took over, which threw that work away. It then did the same, and no wait ever grew.
+
+**Fix.** The leader says when it is working, holding is bounded in time, and a takeover that closes nothing doubles the next wait. See [journal 2120](../2120-a-standby-defers-to-work.md).
+
+**Cost.** A long backlog is saved more often: saves take up to a ninth of its time. A leader whose one connection hangs in a commit, while its others work, is replaced after 100 s and not 10.
+
+**Tests.** `TestBug5100AStandbyNeverMakesClosingSlower`, with slow billing, saves and commits in simulated time, and `TestBug5100AFinishedWindowDoesNotWaitForAWholeBacklog`.
