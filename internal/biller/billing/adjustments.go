@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -219,6 +220,6 @@ func (w *adjustmentWriter) flush() {
 	for i := 0; i < len(order) && w.err == nil; i++ {
 		w.err = tape.Add(w.records[order[i].from:order[i].to], order[i].list)
 	}
-	w.err = cmp.Or(w.err, tape.Finish())
+	w.err = errors.Join(w.err, tape.Finish())
 	w.tapes, w.unsorted, w.records = append(w.tapes, tape), w.unsorted[:0], w.records[:0]
 }

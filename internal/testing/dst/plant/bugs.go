@@ -197,7 +197,7 @@ var bugs = []bug{
 	{"standby: the leader's parts are not followed", "biller/core/admit.go", "now.FirstWindow, now.Early\n", "now.FirstWindow, c.saved.Early\n"},
 	{"standby: a recovered cell is not compared", "biller/core/admit.go", "c.sawRecovery && c.followed", "false"},
 	{"standby: a partly swept file passes", "biller/billdb/standby.go", "whole == len(files)", "true"},
-	{"trail: a full disk stays full", "biller/billing/trail/yield.go", "f.ring.dropFile()", ""},
+	{"trail: a full disk stays full", "biller/billing/book.go", "b.trails.GiveWay", "nil"},
 
 	// The Stripe receiver. Each is caught by comparing a fake Stripe's invoices with the usage.
 	{"stripe: a remainder is dropped", "deliver/stripe/convert.go", "err = tx.PutRemainder(charge.series, remainder)", ""},
