@@ -57,7 +57,7 @@ func TestBillsFormats(t *testing.T) {
 	testkit.Check(t, session.Write(t.Context(), &billdb.Write{
 		Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start}},
 		Windows: []*core.Window{{Start: start, End: start + hour, Bill: billing.Bill{
-			Lines: lines, Adjustments: []billing.Adjustment{{For: start - hour, Line: lines[0]}}, Counts: billing.Counts{Lapsed: 3, Ignored: 4, Unsized: 5},
+			Lines: lines, Adjustments: billing.NewAdjustments(billing.Adjustment{For: start - hour, Line: lines[0]}), Counts: billing.Counts{Lapsed: 3, Ignored: 4, Unsized: 5},
 			Unresolved: []billing.Unresolved{{For: start - hour, Reason: billing.NotRetained, Tenant: "t", Sandbox: "s"}},
 		}}},
 	}))

@@ -28,7 +28,7 @@ func closeHours(t *testing.T, dsn string, first billing.State, leftOut, hours in
 	write, line := billdb.Write{Checkpoint: &core.Checkpoint{State: first}}, billing.Line{Tenant: "t"}
 	for n := range hours {
 		write.Windows = append(write.Windows, &core.Window{Start: nthHour(n), End: nthHour(n + 1), LeftOut: n < leftOut, Bill: billing.Bill{
-			Lines: []billing.Line{line}, Adjustments: []billing.Adjustment{{For: nthHour(n - 1), Line: line}},
+			Lines: []billing.Line{line}, Adjustments: billing.NewAdjustments(billing.Adjustment{For: nthHour(n - 1), Line: line}),
 			Unresolved: []billing.Unresolved{{For: nthHour(n - 1), Reason: billing.BeforeHistory}},
 		}})
 	}

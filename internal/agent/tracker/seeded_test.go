@@ -127,7 +127,7 @@ func (f *fleet) checkBills(l *life, db *memdb.DB, window time.Duration, covers [
 				in(w.Start).add(line, 1)
 			}
 		}
-		for _, a := range w.Adjustments {
+		for _, a := range memdb.AdjustmentsOf(w) {
 			if a.Tenant == l.Tenant && !f.bug.losesAdjustments {
 				in(w.Start).add(a.Line, -1)
 				in(a.For).add(a.Line, 1)
@@ -258,7 +258,7 @@ func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments 
 		return 0, fmt.Errorf("with no image, %v is %s\n%s", counts[unwatched], unwatched, strings.Join(f.story, ""))
 	}
 	for _, w := range db.Windows {
-		adjustments += len(w.Adjustments)
+		adjustments += w.Adjustments.Len()
 	}
 	return adjustments, nil
 }
