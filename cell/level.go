@@ -10,7 +10,7 @@ const (
 	SecondLevel = 2
 	// ThirdLevel adds the time at which a machine went down, and the cell's record of its billing database.
 	ThirdLevel = 3
-	// FourthLevel adds numbered blocks, and lets replicas go on without a missing clock after a power cut.
+	// FourthLevel adds numbered blocks, lets a stop outlast a resize in billing, and lets replicas go on without a missing clock after a power cut.
 	FourthLevel = 4
 	// HighestLevel is the highest level that this release understands. New cells begin there.
 	HighestLevel = FourthLevel

@@ -24,10 +24,10 @@ import (
 //
 //	page     [reached] | any number of: batch
 //	reached  2^19 | a time, before which the earlier pages have every event
-//	batch    2 × slot + at level 2 or above + 2^16 × at level 3 + 2^17 × has a cutoff + 2^18 × is abridged | [cutoff] |
-//	         host text | epoch | first seq | events | text of the block, or of the abridged batch
+//	batch    2 × slot + at level 2 or above + 2^16 × at level 3 + 2^17 × has a cutoff + 2^18 × is abridged +
+//	         2^20 × at level 4 | [cutoff] | host text | epoch | first seq | events | text of the block, or of the abridged batch
 
-const atLevel3, hasCutoff, isAbridged, isReached = 1 << 16, 1 << 17, 1 << 18, 1 << 19
+const atLevel3, hasCutoff, isAbridged, isReached, atLevel4 = 1 << 16, 1 << 17, 1 << 18, 1 << 19, 1 << 20
 
 // Stretch is what one biller read. It has every event before Through, from where the Stretch before it or the
 // saved book ends. It may have others too. Through is a window's end, unless another biller has taken over there.
@@ -170,6 +170,9 @@ func slotOf(b *billing.Batch) uint64 {
 	if b.Level >= 3 {
 		slot |= atLevel3
 	}
+	if b.Level >= 4 {
+		slot |= atLevel4
+	}
 	return slot
 }
 
@@ -209,8 +212,8 @@ func ReadPage(content []byte, cells int) (page Page, err error) {
 		page.Reached, r = event.Time(first.UpTo(int(event.MaxTime))), first
 	}
 	for r.Len() > 0 {
-		slot := r.UpTo(isReached - 1)
-		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot%hasCutoff/atLevel3}
+		slot := r.UpTo(2*atLevel4 - 1)
+		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot%hasCutoff/atLevel3 + slot/atLevel4}
 		if slot&hasCutoff != 0 {
 			b.Cutoff = event.Time(r.UpTo(int(event.MaxTime)))
 		}
@@ -220,7 +223,7 @@ func ReadPage(content []byte, cells int) (page Page, err error) {
 		} else {
 			b.Encoded.Block = r.Sized()
 		}
-		r.Check(b.Cell < cells && b.Encoded.Events > 0)
+		r.Check(slot&isReached == 0 && b.Cell < cells && b.Encoded.Events > 0)
 		page.Batches = append(page.Batches, b)
 	}
 	if r.Bad() {

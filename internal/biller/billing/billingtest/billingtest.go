@@ -18,8 +18,8 @@ type Journal struct {
 	Events []event.Event
 	// Level2From is the seq of the first event that lands in a cell of level 2, or 0 if none does.
 	Level2From event.Seq
-	// Level3From is the same for level 3.
-	Level3From event.Seq
+	// Level3From and Level4From are the same for those levels.
+	Level3From, Level4From event.Seq
 }
 
 // levelAt returns the level at which the event with a seq lands.
@@ -29,8 +29,10 @@ func (j *Journal) levelAt(seq event.Seq) int {
 		return 1
 	case j.Level3From == 0 || seq < j.Level3From:
 		return 2
+	case j.Level4From == 0 || seq < j.Level4From:
+		return 3
 	}
-	return 3
+	return 4
 }
 
 // Bill returns the rows of the window at start.

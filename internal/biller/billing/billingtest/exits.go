@@ -22,6 +22,9 @@ func GenerateExits(seed uint64) History {
 			if whole.Level2From > 0 {
 				part.Level2From = event.Seq(max(int(whole.Level2From)-from, 1))
 			}
+			if whole.Level4From > 0 {
+				part.Level4From = event.Seq(max(int(whole.Level4From)-from, 1))
+			}
 			if whole.Level3From > 0 {
 				part.Level3From = event.Seq(max(int(whole.Level3From)-from, 1))
 			}

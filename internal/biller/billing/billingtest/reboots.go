@@ -7,12 +7,13 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// risingToLevel3 has most of a history's journals land at level 3, and some reach that level on the way.
-func (h History) risingToLevel3(seed uint64) History {
-	r := rand.New(rand.NewPCG(seed, 43))
+// risingToLevel4 has most of a history's journals land at level 4, and some reach levels 3 and 4 on the way.
+func (h History) risingToLevel4(seed uint64) History {
+	r, fourth := rand.New(rand.NewPCG(seed, 43)), rand.New(rand.NewPCG(seed, 44))
 	for i := range h.Journals {
 		j := &h.Journals[i]
 		j.Level3From = event.Seq(1 + pick(r, 0, 0, 0, r.IntN(1+len(j.Events))))
+		j.Level4From = event.Seq(1 + pick(fourth, 0, 0, fourth.IntN(1+len(j.Events))))
 	}
 	return h
 }

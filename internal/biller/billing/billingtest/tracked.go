@@ -39,7 +39,7 @@ func GenerateTracked(seed uint64) History {
 		producer := event.Producer{Host: fmt.Sprint("h", host%hostsPerCell), Epoch: event.Epoch(1 + i%journalsPerHost)}
 		h.Journals = append(h.Journals, Journal{Cell: host / hostsPerCell, Producer: producer, Events: inJournal(r, events, beat, h.End), Level2From: 1})
 	}
-	return h.risingToLevel3(seed)
+	return h.risingToLevel4(seed)
 }
 
 const hostsPerCell, journalsPerHost = 3, 2
@@ -299,7 +299,7 @@ func GenerateScrambled(seed uint64) History {
 		}
 		j.Events = events
 	}
-	return h.risingToLevel3(seed)
+	return h.risingToLevel4(seed)
 }
 
 // aside returns a usage event or a note, about the same sandbox and time as an event.

@@ -7,6 +7,9 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30 size=1 boot=A change=1; a 10 renew lease=30 size=1 boot=A; a 5 renew lease=30 size=4 boot=A change=2; a 15 heard boot=A change=2; a 20 reap boot=A change=3", 20, 65},
 	{"a 0 claim lease=30 boot=A change=1; a 10 renew lease=30 boot=A; a 5 hibernate boot=A change=2; a 25 heard boot=A change=2; a 20 wake lease=30 boot=A change=3; a 22 renew lease=30 boot=A; a 30 reap boot=A change=4", 15, 0},
 	{"a 0 claim lease=30 boot=A change=1; a#2 10 reap assumed boot=A; a 20 heard boot=A change=1", 30, 0},
+	// Only a take ends a stop, and not a resize that overtook it.
+	{"a 0 claim lease=30 size=1 boot=A change=1; a 3 renew lease=30 size=4 boot=A change=2; a 2 hibernate boot=A change=3; a 4 heard boot=A change=3; a 29 reap boot=A change=4", 2, 2},
+	{"a 0 claim lease=30 size=1 boot=A change=1; a 3 renew lease=30 size=4 boot=A change=2; a 1 hibernate boot=A change=3; a 4 heard boot=A change=3; a 2 wake lease=30 size=1 boot=A change=5; a 29 reap boot=A change=4", 28, 106},
 	// It overrules the events of a tracker of release 0.3 too, but for the changes that that one saved.
 	{"a 0 claim lease=30; a 10 reap assumed; a 20 wake lease=30 assumed; a 25 renew lease=30; a 5 hibernate boot=A change=2; a 30 heard boot=A change=2", 5, 0},
 	{"a 0 claim lease=30; a 20 wake lease=30; a 25 renew lease=30; a 5 hibernate boot=A change=2; a 30 heard boot=A change=2; a 40 reap boot=A change=3", 25, 0},
@@ -21,6 +24,7 @@ var TrackedCases = []Case{
 	{"a 0 missing boot=A; a 5 sign boot=A; a 10 reap assumed boot=B", 0, 0},
 	// A forced reap counts only if it is its host's last word on a sandbox that seemed to run.
 	{"a 0 claim lease=30 boot=A change=1; a 8 reap forced", 8, 0},
+	{"a 0 claim lease=20; a 2 reap forced; a 10 claim lease=20; a#2 16 renew lease=20; a#2 19 reap", 11, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 25 reap forced", 4, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 10 missing boot=A; a 25 reap forced", 4, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 8 reap forced; a#2 20 reap boot=A change=2", 4, 0},

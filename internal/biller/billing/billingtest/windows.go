@@ -21,7 +21,7 @@ func (h History) Names() map[Name][]naive.Event {
 		for i, e := range j.Events {
 			name, seq := Name{e.Tenant, e.Sandbox}, event.Seq(i+1)
 			level := j.levelAt(seq)
-			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: seq, Event: e, AtLevel1: level == 1, BeforeLevel3: level < 3})
+			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: seq, Event: e, AtLevel1: level == 1, BeforeLevel3: level < 3, BeforeLevel4: level < 4})
 		}
 	}
 	return names

@@ -28,9 +28,12 @@ func hadEnded(reap *Event, earlier []*Event) bool {
 	return false
 }
 
-// ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop.
+// ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop, before that host's next claim.
 func ranOn(reap *Event, later []*Event) bool {
 	for _, e := range later {
+		if e.sameHost(reap) && e.Type == event.Claim {
+			return false
+		}
 		saysNothing := e.Type == event.Note || e.isStop() && e.isAssumed() || e.onlyMeters()
 		if e.sameHost(reap) && e.Epoch != reap.Epoch && !saysNothing {
 			return e.Type == event.Renew || e.isStop() && e.Tracked

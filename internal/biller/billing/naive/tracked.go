@@ -69,10 +69,19 @@ func (j *judge) restate() {
 	j.events = restated
 }
 
-// holder returns the change that holds at one of a host's events, or nil.
-func holder(own []*Event, at int) *Event {
+// holder returns the last change before one of a host's events, if that holds there, and else nil.
+func holder(own []*Event, at int) *Event { return heardAt(own, at, (*Event).isChange) }
+
+// outlasted reports whether a stop of level 4 holds at one of a host's events, whatever resizes lie between.
+func outlasted(own []*Event, at int) bool {
+	stop := heardAt(own, at, func(e *Event) bool { return e.isChange() && e.Type != event.Renew })
+	return stop != nil && stop.isStop() && !stop.BeforeLevel4
+}
+
+// heardAt returns the last change of some kind before one of a host's events, if a heard note for it follows that event.
+func heardAt(own []*Event, at int, counts func(*Event) bool) *Event {
 	from := at
-	for from >= 0 && !own[from].isChange() {
+	for from >= 0 && !counts(own[from]) {
 		from--
 	}
 	if from < 0 || from == at || !own[from].Tracked || own[from].Change == "" {
@@ -96,6 +105,8 @@ func applyHolds(own []*Event) (kept []*Event) {
 		change, renews := holder(own, i), e.Type == event.Renew || e.isAssumedWake()
 		switch {
 		case e.isNote(event.Heard):
+			continue
+		case (e.isStop() && e.isDoubt() || renews && !e.onlyMeters()) && outlasted(own, i):
 			continue
 		case change == nil:
 		case e.isStop() && e.isDoubt(), renews && change.isStop() && !e.onlyMeters():

@@ -7,8 +7,8 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// Boot is an event.Boot as a number, or Untracked. It also says whether a tracked event landed at level 3, so no step
-// has tracked events from both sides of that level.
+// Boot is an event.Boot as a number, or Untracked. It also says whether a tracked event landed at level 3 or 4, so no step
+// has tracked events from both sides of those levels.
 type Boot uint64
 
 // The values of Boot that name no boot.
@@ -17,8 +17,8 @@ const (
 	Unwatched             // the event's boot is empty
 )
 
-// level3Bit is in no boot's name, which is ASCII.
-const level3Bit Boot = 0x80
+// These bits are in no boot's name, which is ASCII.
+const level3Bit, level4Bit Boot = 0x80, 0x8000
 
 // BootOf returns the boot of a shape's events, which landed at some level.
 func BootOf(shape *event.Shape, level int) Boot {
@@ -32,14 +32,20 @@ func BootOf(shape *event.Shape, level int) Boot {
 	if level >= 3 {
 		boot |= level3Bit
 	}
+	if level >= 4 {
+		boot |= level4Bit
+	}
 	return boot
 }
 
 // Name returns the boot without its level.
-func (b Boot) Name() Boot { return b &^ level3Bit }
+func (b Boot) Name() Boot { return b &^ (level3Bit | level4Bit) }
 
 // AtLevel3 reports whether the event is tracked, and landed at level 3 or above.
 func (b Boot) AtLevel3() bool { return b&level3Bit != 0 }
+
+// AtLevel4 is the same for level 4.
+func (b Boot) AtLevel4() bool { return b&level4Bit != 0 }
 
 // Guessed is event.Boot.Guessed.
 func (b Boot) Guessed() bool { return byte(b>>56) == event.GuessedBootPrefix[0] }

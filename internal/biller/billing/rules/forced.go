@@ -38,10 +38,13 @@ func (j *Judge) hadEnded(reap *point, earlier []point) bool {
 	return false
 }
 
-// ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop.
+// ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop, before that host's next claim.
 func (j *Judge) ranOn(reap *point, later []point) bool {
 	for i := range later {
 		p := &later[i]
+		if p.host == reap.host && p.kind == event.Claim { // what follows is of another life
+			return false
+		}
 		if p.host != reap.host || p.step.Epoch == reap.step.Epoch {
 			continue
 		}

@@ -184,6 +184,9 @@ func (j *Judge) extendHold(change *point, own []*point, from int) int {
 		}
 		renews := p.kind == event.Renew || p.kind == event.Wake
 		switch {
+		case p.isResize() && IsStop(change.kind) && change.step.Boot.AtLevel4(): // only a take ends such a stop
+			p.leftOut = true
+			j.alter(p)
 		case p.isChange():
 			return i
 		case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():
