@@ -60,10 +60,22 @@ func naiveEdges(history []naive.Event) edges {
 	return found
 }
 
+func levelOf(e *naive.Event) int {
+	switch {
+	case e.AtLevel1:
+		return 1
+	case e.BeforeLevel3:
+		return 2
+	case e.BeforeLevel4:
+		return 3
+	}
+	return 4
+}
+
 func chargedEdges(history []naive.Event) edges {
 	var events []rules.Event
 	for _, e := range history {
-		events = append(events, rules.Event{Event: e.Event, Producer: e.Producer, Seq: e.Seq, Cell: e.Cell, Level: map[bool]int{true: 1, false: 2}[e.AtLevel1]})
+		events = append(events, rules.Event{Event: e.Event, Producer: e.Producer, Seq: e.Seq, Cell: e.Cell, Level: levelOf(&e)})
 	}
 	found := edges{}
 	for _, stay := range rules.Stays(events) {
