@@ -1,5 +1,7 @@
 """The requests that the client makes, with a stand-in for the servers. Run by internal/testing/e2e/kittest."""
 
+import asyncio
+import itertools
 import os
 import threading
 import time
@@ -191,6 +193,32 @@ class RequestsTest(unittest.TestCase):
         with mock.patch("plimsoll.tracker._LONG_WAIT", 0), mock.patch.object(FakeAgent, "max_late_ms", 3_600_000):
             self.track(agent := FakeAgent()).record(start_of(NAME))
         self.assertNotIn("waited_ms", str(agent.bodies))
+
+    def test_bug_5035_an_uptime_leaves_out_the_offset_of_its_time_namespace(self) -> None:
+        plain = now()[1]
+        files = {"timens_offsets": "monotonic 5 0\nboottime    -3601 500000000\n", "boot_id": plain.boot_id}
+        with mock.patch("plimsoll.kernel._boot", None), mock.patch("pathlib.Path.read_text", lambda path: files[path.name]):
+            before, uptime, after = time.clock_gettime_ns(time.CLOCK_BOOTTIME), now()[1], time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        self.assertTrue(before <= uptime.elapsed_ns - 3_600_500_000_000 <= after)
+
+    def test_bug_5420_renews_outlast_a_want_of_descriptors_and_a_cancelled_answer(self) -> None:
+        agent, calls = FakeAgent(), itertools.count()
+
+        def alive(_: Name) -> bool:
+            if next(calls) == 0:
+                raise asyncio.CancelledError
+            return False
+
+        start = start_of(NAME)
+        with self.assertLogs("plimsoll"), mock.patch("pathlib.Path.read_text", side_effect=OSError("too many open files")):
+            self.track(agent, [start], alive, [NAME])
+            self.assertTrue(agent.heard_no.wait(60))
+
+    def test_bug_5420_a_failure_of_a_thread_fails_every_call(self) -> None:
+        tracker = Tracker(agent := FakeAgent(), running=[])
+        with self.assertLogs("plimsoll"), mock.patch.object(agent, "tracker_call", side_effect=KeyError), self.assertRaises(Error) as failure:
+            tracker.record(start_of(NAME), 60)
+        self.assertEqual(failure.exception.code, "internal")
 
 
 if __name__ == "__main__":

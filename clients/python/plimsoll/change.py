@@ -1,12 +1,11 @@
 """What happens to a sandbox."""
 
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
-from pathlib import Path
+from datetime import datetime
 from typing import Any, Literal, NamedTuple, get_args
 
+from . import kernel
 from .events import Name, from_micros, micros
 from .transport import Error
 
@@ -16,7 +15,6 @@ _TERMS = ("lease_ms", "vcpu_milli", "memory_mib")
 _FIRST_TIME_LABEL = "plimsoll.first_time"
 _TRACKER_BYTES = 36 + 8 + 12  # an event's id, boot and change, which the agent adds
 _MAX_ID_BYTES = 128
-_LONGEST_READING = 2_000_000  # nanoseconds. A longer pause between the two clocks' readings would look like a step.
 
 
 class Size(NamedTuple):
@@ -35,11 +33,8 @@ class Uptime(NamedTuple):
 
 def now() -> tuple[datetime, Uptime]:
     """Reads a change's at and uptime together."""
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    while True:
-        began, at, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), datetime.now(UTC), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-        if elapsed - began < _LONGEST_READING:
-            return at, Uptime(boot_id, elapsed)
+    wall, uptime = kernel.read()
+    return from_micros(wall // 1000), Uptime(*uptime)
 
 
 @dataclass(frozen=True)

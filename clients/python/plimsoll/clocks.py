@@ -4,8 +4,8 @@ import time
 from collections import deque
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from pathlib import Path
 
+from . import kernel
 from .change import Uptime, now
 
 _LEAST_STEP = 100_000_000  # the smallest jump of the wall clock that counts as a step, in nanoseconds
@@ -27,8 +27,8 @@ class Clocks:
     def __init__(self) -> None:
         self._spans: deque[_Span] = deque(maxlen=_MAX_SPANS)
         try:
-            self.boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        except OSError:  # this is not Linux, or there is no /proc
+            self.boot_id = now()[1].boot_id if hasattr(time, "CLOCK_BOOTTIME") else ""
+        except OSError:  # there is no /proc
             self.boot_id = ""
 
     def read(self) -> tuple[datetime, Uptime | None]:
@@ -36,10 +36,8 @@ class Clocks:
         return now() if self.boot_id else (datetime.now(UTC), None)
 
     def look(self) -> None:
-        if not self.boot_id:
-            return
-        before, wall, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), time.time_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-        if elapsed - before < _LEAST_STEP // 10:  # or else a pause between the readings would look like a step
+        if self.boot_id:
+            wall, (_, elapsed) = kernel.read()
             self.note(wall, elapsed)
 
     def note(self, wall: int, elapsed: int) -> None:

@@ -88,8 +88,8 @@ class Tracker:
 
         try:
             with self._changed:
-                threading.Thread(target=self._ask, name="plimsoll-ask", daemon=True).start()
-                threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
+                threading.Thread(target=self._keep_on, args=[self._ask], name="plimsoll-ask", daemon=True).start()
+                threading.Thread(target=self._keep_on, args=[self._send], name="plimsoll-send", daemon=True).start()
                 self._await_start(timeout)
         except BaseException:
             self._stop()
@@ -171,6 +171,15 @@ class Tracker:
             self._problem = problem
             self._changed.notify_all()
 
+    def _keep_on(self, work: Callable[[], None]) -> None:
+        """Runs a thread's work. If that fails in a way that nothing foresaw, the tracker stops, so that every call tells the daemon."""
+        try:
+            work()
+        except BaseException as failure:
+            _log.exception("this tracker has stopped for good")
+            self._ending = Error("internal", f"the tracker has stopped, and must be made again: {failure!r}")
+            self._stop()
+
     def _ask(self) -> None:
         """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
         offset = time.time() - time.monotonic()
@@ -219,7 +228,7 @@ class Tracker:
                 return self._outbox.may_run(name) or None
         try:
             return bool(self._alive(name))
-        except Exception:  # or no sandbox would be renewed again
+        except BaseException:  # asyncio.CancelledError too, or no sandbox would be renewed again
             _log.exception("cannot tell whether %s is alive", name)
             return None
 

@@ -133,6 +133,9 @@ def call(
         reply = json.loads(text)
     except ValueError as failure:
         raise Error("unavailable", f"{address}: status {response.status}: {text[:200]!r}") from failure
-    if response.status != 200:
-        raise Error(reply["error"]["code"], reply["error"]["message"], reply["error"].get("changes", ()))
-    return reply, response.headers
+    if response.status == 200:
+        return reply, response.headers
+    match reply:
+        case {"error": {"code": str(code), "message": str(message)} as error}:
+            raise Error(code, message, error.get("changes", ()))
+    raise Error("unavailable", f"{address}: status {response.status}: {text[:200]!r}")  # as from a proxy

@@ -1,6 +1,6 @@
 /** The two clocks that date a change. Node offers neither: Date.now has only milliseconds, and hrtime stops in a suspension. */
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import os from "node:os";
 import type { Integer } from "./json.js";
 import { fromMicros, type Time } from "./time.js";
@@ -19,7 +19,8 @@ export interface Uptime {
 }
 
 export const bootId = readBootId();
-let suspended = 0n; // the boot-time clock is at least this far ahead of hrtime
+const leads = readLeads();
+let suspended = 0n; // the boot-time clock is at least this far ahead of the monotonic clock
 let wallOffset = BigInt(Math.round((performance.timeOrigin + performance.now()) * 1000)) * 1000n - process.hrtime.bigint();
 let lastWall = 0n;
 
@@ -29,6 +30,17 @@ function readBootId(): string {
   } catch {
     return ""; // this is not Linux, or there is no /proc
   }
+}
+
+/** Reads how far the clocks of this process's time namespace are ahead of the kernel's. */
+function readLeads(): { boottime: bigint; monotonic: bigint } {
+  const path = "/proc/self/timens_offsets";
+  const text = existsSync(path) ? readFileSync(path, "utf8") : "";
+  const lead = (clock: string) => {
+    const [, seconds = "0", nanoseconds = "0"] = new RegExp(`^${clock} +(-?\\d+) +(\\d+)`, "m").exec(text) ?? [];
+    return BigInt(seconds) * 1000n * MILLISECOND + BigInt(nanoseconds);
+  };
+  return { boottime: lead("boottime"), monotonic: lead("monotonic") };
 }
 
 /** Reads the wall clock in microseconds. Successive readings differ, since changes with no id are known by their times. */
@@ -52,14 +64,14 @@ function afterLast(wall: bigint): bigint {
 }
 
 /**
- * Reads CLOCK_BOOTTIME as hrtime plus the time spent suspended. The result is exact on a machine that was never suspended,
+ * Reads the kernel's uptime as hrtime plus the time spent suspended. The result is exact on a machine that was never suspended,
  * and otherwise up to 10 ms low. It is never high, because the agent ignores an uptime from the future.
  */
 function bootNanos(): bigint | undefined {
   if (!bootId) return undefined;
-  const before = process.hrtime.bigint();
-  const coarse = BigInt(Math.floor(os.uptime() * 1e6)) * 1000n;
-  const monotonic = process.hrtime.bigint();
+  const before = process.hrtime.bigint() - leads.monotonic;
+  const coarse = BigInt(Math.floor(os.uptime() * 1e6)) * 1000n - leads.boottime;
+  const monotonic = process.hrtime.bigint() - leads.monotonic;
   if (coarse + 2n * UPTIME_TICK < before + suspended) return undefined; // a container shows its own age as the uptime
   if (coarse - monotonic > suspended) suspended = coarse - monotonic;
   return monotonic + suspended;

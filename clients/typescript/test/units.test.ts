@@ -104,6 +104,21 @@ test("the uptime is the kernel's boot-time clock", () => {
   assert(before - 10_000_000n <= elapsed && elapsed <= kernels());
 });
 
+test("bug 5035: the uptime leaves out the offsets of its time namespace", () => {
+  const script = `
+    const fs = require("node:fs");
+    const [read, exists] = [fs.readFileSync, fs.existsSync];
+    const isOffsets = (path) => String(path).endsWith("timens_offsets");
+    fs.existsSync = (path) => isOffsets(path) || exists(path);
+    fs.readFileSync = (path, ...rest) => (isOffsets(path) ? "monotonic  -60 0\\nboottime  -3601 500000000\\n" : read(path, ...rest));
+    const { now } = require(${JSON.stringify(require.resolve("../src/clocks.js"))});
+    console.log(String(now().uptime.elapsed_ns));`;
+  const own = () => BigInt(now().uptime?.elapsed_ns ?? 0);
+  const before = own();
+  const elapsed = BigInt(execFileSync(process.execPath, ["-e", script], { encoding: "utf8" })) - 3_600_500_000_000n;
+  assert(before - 20_000_000n <= elapsed && elapsed <= own() + 20_000_000n);
+});
+
 test("bug 2355: an appender gives its uptime only with its own time", async (t) => {
   const agent = new Agent("/no/agent");
   const append = t.mock.method(agent, "append", async () => []);
