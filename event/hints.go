@@ -21,6 +21,8 @@ type Hints struct {
 	DerivedID bool
 	// Rounded says that the event's time may have been rounded, by up to a second, since its id was first given.
 	Rounded bool
+	// Follows says that a change happened after its sandbox's last saved change. If it is dated up to so long before that one, it takes that one's time.
+	Follows time.Duration
 	// Former has the ids under which release 0.5.0 may have saved the event. It is a duplicate if one of them is known.
 	Former []FormerID
 	// MustRepeat refuses the event unless it is a duplicate.

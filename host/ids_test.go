@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // call returns a meter of one call, which is dated so long after second 0.
@@ -149,6 +152,40 @@ func TestAnUnsavedMeterOfRelease050GetsItsDimensionsFromTheHistoryOrFailsTheStar
 			b.Errorf("it saved %q", b.sets())
 		}
 	})
+}
+
+func TestBug5028AMeterThatGainsAnIDCountsOnce(t *testing.T) {
+	forms := map[string]func(c host.Change) string{
+		"plain": func(c host.Change) string { return trackerid.TimedID(c.Name, event.TimeOf(c.At), "meter") },
+		"exact": func(c host.Change) string {
+			amounts := trackerid.Amounts(&event.Event{Values: []event.Value{{Name: "calls", Amount: 1}}}, false)
+			return trackerid.ExactID(c.Name, event.TimeOf(c.At), "meter", amounts)
+		},
+		"of a history": nil,
+	}
+	for form, idOf := range forms {
+		t.Run(form, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				start, meter := b.made(0, withGPUs), b.meter(1, "calls", 1)
+				b.give(start)
+				if b.until(5); idOf == nil {
+					b.restart(start, unnamed(meter))
+				} else {
+					testkit.Must(b.journal.Append(b.Context(), []event.Event{{
+						Type: event.Usage, ID: idOf(meter), Tenant: meter.Tenant, Sandbox: meter.Sandbox, Time: event.TimeOf(meter.At),
+						Values: []event.Value{{Name: "calls", Amount: 1}},
+					}}))
+				}
+				b.restart(start, named("1", meter))
+				b.give(named("1", meter))
+				b.wantMetered("calls", 1)
+				for range 2 { // an equal meter that was never saved
+					b.restart(start, named("1", meter), named("2", meter))
+					b.wantMetered("calls", 2)
+				}
+			})
+		})
+	}
 }
 
 // In each script, three changes of second 10 leave the sandbox as the first did.

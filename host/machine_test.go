@@ -182,6 +182,8 @@ func (m *machine) KeepInOrder(readings []journal.Reading) {
 
 func (m *machine) FloorUptime() time.Duration { return m.journal.FloorUptime(m.clocks()) }
 
+func (m *machine) MayHaveID(id string) bool { return m.journal.MayHaveID(id, m.clocks()) }
+
 func (m *machine) uptime() event.Uptime {
 	return event.Uptime{BootID: fmt.Sprint(m.booted), Elapsed: m.now.Sub(m.booted)}
 }

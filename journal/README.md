@@ -372,6 +372,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [368](368-the-checks-after-the-new-tracker.md): The checks after the new tracker, and the causes that the open bugs share.
 - [370](370-one-rule-for-callers-times.md): One rule marks a caller's time that another clock can have given.
 - [375](375-the-roots-of-rare-wrong-bills.md): The roots of the tracker's rare wrong bills, and what is left.
+- [2110](2110-the-order-and-evidence-of-changes.md): The journal moves a change to follow its predecessor, and only a take ends a stop.
 - [88](88-audit.md): The audit sees the binary only from outside. **Replaced** by [1311](1311-one-check-from-outside.md).
 - [89](89-what-the-audit-excuses.md): Each of the audit's excuses is compared with what its fault forces.
 - [155](155-the-audit-keeps-the-truth.md): The audit knows what each sandbox really used.

@@ -143,6 +143,13 @@ func (j *Journal) BreaksSince(at event.Time, uptime event.Uptime) []journal.Brea
 	return j.journal.BreaksSince(at, j.ownUptime(uptime), j.now())
 }
 
+// MayHaveID is for a tracker.
+func (j *Journal) MayHaveID(id string) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.MayHaveID(id, j.now())
+}
+
 // ownUptime drops a reading of the real machine's uptime, which says nothing of this journal's boots.
 func (j *Journal) ownUptime(uptime event.Uptime) event.Uptime {
 	if uptime.BootID == (clock.System{}).BootID() {

@@ -14,6 +14,8 @@ In the first case, an ended sandbox that the journal still listed also ran on.
 
 **Fix.** The clients name only what runs after the history, since [bug 3120](bug-3120-a-client-names-a-sandbox-that-its-history-ends.md). A resumption says `resume`, and an unknown name is then logged and given up. The bill lists its run as `unwatched`, unless it had a stop. A named sandbox whose stop the tracker has saved stays stopped.
 
+**Later.** A resumption now renews an unknown name with no size, so the biller keeps its last, and nothing is given up.
+
 **Tests.** `TestBug3400…` in `internal/agent`, and the tests of that number in both clients.
 
 **Area.** trackers

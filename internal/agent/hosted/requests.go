@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -83,7 +82,7 @@ func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		s.running.newestSeq, s.running.reportedSeq = -1, -1
-		reply, err = s.running.takeHistory(ctx, request, in.Body, s.Log)
+		reply, err = s.running.takeHistory(ctx, request, in.Body)
 		return err
 	})
 	return reply, err
@@ -125,7 +124,7 @@ func (s *Service) resumeOrReplace(ctx context.Context, token string, request sta
 	return s.replace(ctx, token, cmp.Or(lease, tracker.DefaultLease))
 }
 
-func (r *run) takeHistory(ctx context.Context, request startRequest, body Body, log *slog.Logger) (Reply, error) {
+func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) (Reply, error) {
 	stopped := stoppedSet{run: r}
 	history := newBatch(body, func(changes []tracker.Change, before int) error {
 		defer stopped.addChanges(changes)
@@ -143,14 +142,9 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body, 
 	if err := history.flush(); err != nil {
 		return Reply{}, err
 	}
-	vouch := func(names []tracker.Name) error {
-		err := r.Vouch(names)
-		if err == nil || request.Resume == nil || !*request.Resume {
-			return err
-		}
-		// No caller could mend the request, and its failure would hold up every other sandbox.
-		log.Error("a sandbox is not renewed until its daemon restarts or records a take", "error", err)
-		return nil
+	vouch := r.Vouch
+	if request.Resume != nil && *request.Resume { // no caller could mend the request
+		vouch = r.VouchAnew
 	}
 	if err := eachRunning(body, vouch); err != nil {
 		return Reply{}, err

@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/placing"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -248,6 +249,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	var placed event.Event
 	common := placing.Append{At: at, Floor: j.floor, After: j.assigned, Spell: spell, Source: j.sandboxes.Source(spell)}
+	if fresh > 0 && fresh < count {
+		noteRepeats(&common, events, saved)
+	}
 	recalledUpTo, mayLackRuns, suspended := j.ids.RecalledUpTo(), j.mayLackRuns(), j.clocks.LastSuspension()
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
@@ -289,6 +293,19 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	j.assigned += event.Seq(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
 	return c, nil
+}
+
+// noteRepeats tells the placer of each tracker's change that is a duplicate.
+func noteRepeats(a *placing.Append, events Events, saved []dedupe.Saved) {
+	slice, _ := events.(Slice) // a tracker appends nothing else
+	var last event.Seq
+	for i := range slice {
+		if e := &slice[i]; !saved[i].Duplicate {
+			last = saved[i].Seq
+		} else if e.Change != "" && e.ID != "" && last > 0 {
+			a.NoteRepeat(running.NameOf(e), last)
+		}
+	}
 }
 
 // number works out each event's result, and whether any has a tracker's name. It changes nothing but the ids.

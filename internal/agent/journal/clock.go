@@ -36,6 +36,11 @@ func (j *Journal) KeepInOrder(readings []stamp.Shown, now clock.Now) {
 	j.clocks.KeepInOrder(readings, j.ReadClocks(now))
 }
 
+// OwnUptime puts an uptime that a caller read with a time on the journal's boot-time clock. See Options.UptimeLead.
+func (j *Journal) OwnUptime(t event.Time, read event.Uptime) event.Uptime {
+	return j.clocks.OwnUptime(t, read)
+}
+
 // Boot names the stretch in which the host is running now.
 func (j *Journal) Boot(now clock.Now) event.Boot {
 	j.NoteAlive(now)

@@ -29,7 +29,7 @@ type place = retryid.Position
 
 func (j *Journal) newAdmission(at stamp.Reading, now clock.Now) dedupe.Admission {
 	return j.guard.NewAdmission(dedupe.Request{
-		At: at, Floor: j.floor, Enrolled: j.state.EnrolFloor, Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs(), LacksFormerIDs: j.lacksFormerIDs(),
+		At: at, Floor: j.floor, SoleSince: j.state.SoleSince(), Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs(), LacksFormerIDs: j.lacksFormerIDs(),
 	}, now)
 }
 

@@ -96,7 +96,9 @@ type Options struct {
 	// AckLanded is the mode of acknowledgement for new epochs. See Ack.
 	AckLanded bool
 	BootID    string
-	Rand      io.Reader
+	// UptimeLead is how far the journal's boot-time clock is ahead of the kernel's, as in a time namespace.
+	UptimeLead time.Duration
+	Rand       io.Reader
 	// WitnessDirs are places that are not restored with Dir. Each gets a witness.
 	WitnessDirs []string
 	// WitnessPlaces says how far those can be trusted to keep a witness.
@@ -249,7 +251,7 @@ func newJournal(opt Options) *Journal {
 		Journal: recalling{j}, History: j.history, Guard: &j.guard, Clocks: &j.clocks, Sandboxes: &j.sandboxes,
 	})
 	j.clocks = stamp.New(stamp.Options{
-		FS: opt.FS, Dir: opt.Dir, MaxLate: opt.maxLate(), Keeper: &j.Timekeeper, Holds: &j.holds, Foreign: j.recaller.Foreign(),
+		FS: opt.FS, Dir: opt.Dir, MaxLate: opt.maxLate(), UptimeLead: opt.UptimeLead, Keeper: &j.Timekeeper, Holds: &j.holds, Foreign: j.recaller.Foreign(),
 	})
 	return j
 }

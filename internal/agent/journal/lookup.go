@@ -70,6 +70,15 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 	return found, nil
 }
 
+// MayHaveID is false if the journal is sure that it remembers no event with an id.
+func (j *Journal) MayHaveID(id string, now clock.Now) bool {
+	if j.failed != nil || j.ReadsIDsFirst() || j.LacksIDs() {
+		return true
+	}
+	a := j.newAdmission(j.ReadClocks(now), now)
+	return a.MayKnow(id)
+}
+
 // isJustBeforeBoot reports whether a time, which an unchecked clock is near enough to have shown, lies between the last sign
 // of life and the boot. It takes the time as it was given, and by that clock.
 func (j *Journal) isJustBeforeBoot(given, present event.Time, at stamp.Reading) bool {

@@ -184,6 +184,7 @@ func (j *Journal) checkUndated(events Events, saved []dedupe.Saved) error {
 func (j *Journal) amend(given, placed *event.Event, result *dedupe.Saved) {
 	result.Time, result.Moved = placed.Time, placed.Moved()
 	if given.ID != "" {
-		j.ids.Amend(retryid.Key(given.ID), result.Time, result.Moved)
+		kept, moved := dedupe.TimeToKeep(placed)
+		j.ids.Amend(retryid.Key(given.ID), kept, moved)
 	}
 }

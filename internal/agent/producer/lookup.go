@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // Rehearse is the journal's.
@@ -15,6 +17,20 @@ func (p *Producer) Rehearse(ctx context.Context, events journal.Events) error {
 	}
 	defer p.mu.Unlock()
 	return p.journal.Rehearse(events, p.cfg.Clock.Now())
+}
+
+// MayHaveID is the journal's.
+func (p *Producer) MayHaveID(id string) (may bool) {
+	p.locked(func() { may = p.journal.MayHaveID(id, p.cfg.Clock.Now()) })
+	return may
+}
+
+// OwnUptime is the journal's.
+func (p *Producer) OwnUptime(t event.Time, read event.Uptime) event.Uptime {
+	if clock.Lead() != 0 {
+		p.locked(func() { read = p.journal.OwnUptime(t, read) })
+	}
+	return read
 }
 
 // Lookup says what the journal makes of normalized events, and saves none. Those that it knows are synced, and with AckLanded have landed.

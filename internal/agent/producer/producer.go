@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -119,7 +120,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	}
 	j, err := journal.Open(journal.Options{
 		FS: disk.Sparing{FS: files}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
-		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
+		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), UptimeLead: clock.Lead(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
 		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle, AckLanded: cfg.Ack == AckLanded, WitnessPlaces: cfg.WitnessPlaces,
 	}, cfg.Clock.Now())

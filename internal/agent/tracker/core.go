@@ -59,6 +59,9 @@ type Config struct {
 	LastBoot func() event.Boot
 	// FloorUptime returns the uptime that the journal's floor stands at, and must not wait. If it is nil, no heard note goes early.
 	FloorUptime func() time.Duration
+	// MayHaveID and OwnUptime are the journal's methods of those names. Either may be nil.
+	MayHaveID func(id string) bool
+	OwnUptime func(event.Time, event.Uptime) event.Uptime
 	// KeepInOrder is the journal's method of that name. It may be nil.
 	KeepInOrder func([]journal.Reading)
 }

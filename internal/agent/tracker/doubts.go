@@ -10,11 +10,11 @@ import (
 // A run that ends at an unknown time has no stop, so its last renew would cover a whole lease, up to the name's next take.
 // A doubt just before that take prevents this.
 
-// doubtBefore returns the doubt that goes just before a take, to end a run whose end has no time. Before a start it is a missing note,
+// doubtBefore returns the doubt that goes just before a take or stop, to end a run whose end has no time. Before a start or stop it is a missing note,
 // which no heard note overrules. Before an adopt a missing note would let the old run cover the time up to that adopt.
 func (p *Pending) doubtBefore() (statementKind, Moment) {
 	at := p.moment().justBefore()
-	if p.step == Start {
+	if p.step == Start || p.step.Stops() {
 		return missingNote, at
 	}
 	return assumedReap, at
@@ -44,7 +44,7 @@ func (c *Core) noteNo(s *sandbox, at Moment, assumed bool) {
 
 // overruleFirstNo takes evidence that a sandbox still ran under a change at some time. The biller passes over a no only within
 // the lease of the last renew, which may have lapsed in the daemon's absence. So a renew goes just before a first no.
-// An assumed end gives way to evidence from any later time, and overruleFirstNo reports whether one did.
+// An assumed end gives way to a yes or resize of any later time, and overruleFirstNo reports whether one did.
 func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasAssumed bool) {
 	key := maphash.Comparable(hashSeed, s.name())
 	no := c.noes[key]
@@ -68,6 +68,19 @@ func (c *Core) assumeDeath(s *sandbox) {
 	s.missing, s.denied = true, true
 	c.assumeEnd(s)
 	c.noteNo(s, c.lastAssumed, true)
+}
+
+// clearsUp reports whether a change is a stop that is dated after its sandbox's assumed end. The daemon had said that the
+// sandbox did not run, so such a stop does not show that it ran until then. A later history's heard note must not make it seem so.
+func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
+	if p.history || !p.step.Stops() || c.clockWasWrong && !p.prompt {
+		return false
+	}
+	if l := c.listed[s.name()]; l != nil && l.assumed && len(s.changes) == 0 {
+		return p.event.Time > c.lastAssumed.Time
+	}
+	no := c.noes[maphash.Comparable(hashSeed, s.name())]
+	return s.missing && no.assumed && p.event.Time > no.Time
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was

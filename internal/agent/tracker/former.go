@@ -58,25 +58,62 @@ func (c *Change) firstTimes(mayBeFloat bool) []event.Time {
 
 // identifyByContent is for a history's meter or resize that has no id, and may share its time with others.
 func (r *recentChanges) identifyByContent(c *Change, amounts string) identity {
-	step, reading := string(c.Step), strconv.Itoa(c.reading())
-	content := fmt.Sprint("\xff", step, int64(event.TimeOf(c.At)), amounts) // no daemon's id begins so
-	found := identity{id: trackerid.NamedID(c.Name, content+" "+reading), hasReading: reading != "0"}
+	found := identity{id: c.contentID(amounts), hasReading: c.reading() != 0}
 	_, found.repeat = r.note(found.id, "")
 	if found.hasReading {
-		_, found.followsEqual = r.note(fmt.Sprint(c.Name, content), "")
+		found.followsEqual = r.noteEqual(c, amounts)
 		found.former = []event.FormerID{{ID: found.id}} // an earlier history may have saved it, and it then needs no other id
 	}
+	found.former = c.appendUnnamedIDs(found.former, amounts)
+	return found
+}
+
+// addUnnamedIDs is for a meter or resize that has meters and an id. Its daemon may have added that id, and its dimensions,
+// since the change was saved with neither. An id without the daemon's stands for the first such change only.
+func (r *recentChanges) addUnnamedIDs(found *identity, c *Change) {
+	bare := *c
+	bare.Dimensions = nil
+	for _, form := range []*Change{c, &bare} {
+		amounts := form.amounts()
+		if id := form.contentID(amounts); r.isFirstOfItsTime(id, c.ID) {
+			found.former = form.appendUnnamedIDs(append(found.former, event.FormerID{ID: id}), amounts)
+		}
+	}
+	if found.hasReading = c.reading() != 0; found.hasReading {
+		found.followsEqual = r.noteEqual(&bare, bare.amounts())
+	}
+}
+
+// content stands for a change's step, time and amounts. No daemon's id begins as it does.
+func (c *Change) content(amounts string) string {
+	return fmt.Sprint("\xff", string(c.Step), int64(event.TimeOf(c.At)), amounts)
+}
+
+// contentID is the id under which a history's meter or resize is saved if it has none.
+func (c *Change) contentID(amounts string) string {
+	return trackerid.NamedID(c.Name, c.content(amounts)+" "+strconv.Itoa(c.reading()))
+}
+
+// noteEqual remembers a meter that has a reading, and reports whether it follows one that differs in nothing else.
+func (r *recentChanges) noteEqual(c *Change, amounts string) (follows bool) {
+	_, follows = r.note(fmt.Sprint(c.Name, c.content(amounts)), "")
+	return follows
+}
+
+// appendUnnamedIDs adds the ids under which 0.5.0 may have saved a meter or resize that had no id.
+func (c *Change) appendUnnamedIDs(ids []event.FormerID, amounts string) []event.FormerID {
+	step := string(c.Step)
 	for _, at := range c.firstTimes(len(c.Meters) > 0) {
-		marked := event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))}
+		marked := event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %d %s", step, c.reading(), amounts))}
 		exact := event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts), Reading: uint16(c.reading()), Slack: c.slack(), At: at}
-		found.former = append(found.former, marked, exact)
+		ids = append(ids, marked, exact)
 		if c.Step == Resize || c.Dimensions == nil {
 			plain := exact
 			plain.ID, plain.Shared = trackerid.TimedID(c.Name, at, step), true
-			found.former = append(found.former, plain)
+			ids = append(ids, plain)
 		}
 	}
-	return found
+	return ids
 }
 
 // Equal meters with different readings took the plain id if they could, then the exact one, and then marked ones. A journal that

@@ -172,7 +172,7 @@ func (f *fleet) savedTogether(by event.Producer, a, b event.Seq) bool {
 // landed returns what the host's journals land. An image lands under a new epoch, without the events that its original had.
 func (m *machine) landed() []billingtest.Journal {
 	read := func(j *journal.Journal, epoch event.Epoch, after event.Seq) billingtest.Journal {
-		landed := billingtest.Journal{Producer: event.Producer{Host: m.name, Epoch: epoch}, Level2From: 1, Level3From: 1}
+		landed := billingtest.Journal{Producer: event.Producer{Host: m.name, Epoch: epoch}, Level2From: 1, Level3From: 1, Level4From: 1}
 		testkit.OK(j.Walk(0, func(first event.Seq, _ int, columns *event.Columns) error {
 			for i, e := range columns.All() {
 				if seq := first + event.Seq(i); seq > after && !j.State().Enrolment.Disputed.Has(seq) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
 
@@ -126,4 +127,43 @@ func clockWasSteady(given []*known) bool {
 		}
 	}
 	return true
+}
+
+// follows returns event.Hints.Follows for a change, so that the biller puts it where inOrder does.
+func (c *Core) follows(p *Pending) time.Duration {
+	s, own := p.sandbox, tagOf(p.id)
+	from, _ := s.around(own)
+	if slices.ContainsFunc(from[1:], func(k *known) bool { return !k.has(unsaved) || s.find(k.tag) < s.find(own) }) {
+		return 0 // the last saved change is a later one
+	}
+	switch previous := s.before(own); {
+	case previous == nil && p.history && p.named:
+		return roundingOf(p.event.Time)
+	case previous == nil, p.step.Stops() && c.level >= cell.FourthLevel && s.onlyResizedAfter(p.event.Time, own):
+		return 0
+	}
+	return prompt
+}
+
+// onlyResizedAfter reports whether the changes before one with a tag end in resizes that are dated after a time, and the
+// change before those is not. By billing rule 10, a stop of that time outlasts such resizes.
+func (s *sandbox) onlyResizedAfter(at event.Time, change tag) bool {
+	life := inOrder(s.changes)
+	earlier := life[:slices.IndexFunc(life, func(k *known) bool { return k.tag == change })]
+	for i, k := range slices.Backward(earlier) {
+		if k.at <= at || k.kind != event.Renew {
+			return k.at < at && i < len(earlier)-1
+		}
+	}
+	return false
+}
+
+// roundingOf returns the most that rounding can have taken from a time, to judge by its last digits.
+func roundingOf(t event.Time) time.Duration {
+	for _, unit := range []time.Duration{time.Second, time.Millisecond} {
+		if t.Window(unit) == t {
+			return unit - time.Microsecond
+		}
+	}
+	return 0
 }

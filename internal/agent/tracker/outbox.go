@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
 
 // MaxBatch is the most changes, or the most renews and notes, in one append.
@@ -208,7 +209,7 @@ func (c *Core) eventOf(p *Pending) event.Event {
 		e.Change, e.Tracker = tagOf(p.id).String(), c.cfg.Name
 	}
 	if p.sandbox != nil {
-		own = p.sandbox.sureTerms(p.known())
+		own, e.Hints.Follows = p.sandbox.sureTerms(p.known()), c.follows(p)
 	}
 	if p.step.Sizes() {
 		own.fill(&e, c.cfg.Lease)
@@ -217,6 +218,9 @@ func (c *Core) eventOf(p *Pending) event.Event {
 		e.Dimensions = p.event.Dimensions
 	}
 	if p.bareStop {
+		if p.named && len(e.Values) > 0 { // its own id stays free for its meters
+			e.ID = trackerid.WithoutMeters(e.ID)
+		}
 		e.Values, e.Hints.Ageless = nil, true
 	}
 	return e

@@ -18,11 +18,13 @@ type past struct {
 	breaksSeen   int                 // counts those, with any that have been dropped
 	lastEvent    event.Time          // the latest time that the journal had saved
 	booted       event.Time          // when the present boot began, or Unset
+	level        int                 // the cell's, when the tracker last read the list
 	incomplete   bool                // the list may lack some sandboxes
 	held         []*Pending          // resizes of the history that lie in no known run
 	breaksBefore map[tag]int32       // for the changes of the history that a break followed: how many had come before
 	strays       map[Name][]*Pending // those that still did at its end
 	early        earlyAnswers
+	ranIfNamed   map[*sandbox]Moment // for a last change that was too old for the journal: the renew that stands for it
 	started      bool
 	ties         map[tie]Step // the changes of the history that may repeat one which was undone; see ties.go
 	flaw         *Pending     // the first change of the history that was refused, for any reason but its age
@@ -51,15 +53,16 @@ type listing struct {
 }
 
 func newListing(s *journal.Sandbox) *listing {
-	own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
+	own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List(), listed: true}
 	return &listing{terms: own, began: s.Began, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, foreign: !s.Tracked}
 }
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
 	c.breaksBefore, c.shortestLease = map[tag]int32{}, c.cfg.Lease
-	c.booted, c.lastAssumed = list.Up, c.began.Moment
+	c.booted, c.lastAssumed, c.level = list.Up, c.began.Moment, list.Level
 	c.early, c.ties = earlyAnswers{}, map[tie]Step{}
+	c.ranIfNamed = map[*sandbox]Moment{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	if list.ClockWasWrong {
@@ -107,6 +110,15 @@ func (c *Core) Vouch(name Name) bool {
 	}
 	s.named = true
 	return true
+}
+
+// VouchAnew is Vouch for a client that has outlived its agent, and so knows what runs even if the journal has been replaced.
+// A sandbox that nothing else knows is renewed with no size, so the biller keeps its last.
+func (c *Core) VouchAnew(name Name) {
+	if s := c.get(name); !c.Vouch(name) && (s == nil || len(s.changes) == 0) {
+		c.listed[name] = &listing{terms: terms{listed: true}}
+		c.Vouch(name)
+	}
 }
 
 // takeListed begins a sandbox's known changes with its listed run, if it has no known change.
@@ -214,7 +226,7 @@ func (c *Core) Start(renew bool) (ended []Name, err error) {
 		c.abandon(name)
 		ended = append(ended, name)
 	}
-	c.breaksBefore, c.early = nil, nil
+	c.breaksBefore, c.early, c.ranIfNamed = nil, nil, nil
 	return ended, nil
 }
 
@@ -228,7 +240,11 @@ func (c *Core) startSandbox(s *sandbox, renew bool) (ended bool) {
 	if l != nil && len(s.changes) > 0 {
 		c.takeUp(s, l)
 	}
-	switch ended = s.runs && !s.named && !c.early.hasYes(s.name()); {
+	ended = s.runs && !s.named && !c.early.hasYes(s.name())
+	if at, found := c.ranIfNamed[s]; found && s.runs && !ended {
+		c.say(s, renewal, at).terms = s.last().terms
+	}
+	switch {
 	case ended:
 		c.assumeDeath(s)
 	case s.runs && renew:

@@ -36,7 +36,8 @@ type Pending struct {
 	revived       *listing      // for a resize, the listed run whose assumed end it takes back if it proves to be new
 	unsigned      []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
 	signsEnd      uint64        // the place of the last of those signs in their queue
-	replacesRun   bool          // it is a take of a sandbox whose last run may have ended at an unknown time
+	replacesRun   bool          // it is a take or stop of a sandbox whose last run may have ended at an unknown time
+	ifNew         error         // for a resize outside any run: its refusal, unless the journal has it
 	mustBeLast    bool          // see event.Hints
 	aged          bool          // it has meters and grew too old in a queue, so it is sent again with word of that
 	bareStop      bool          // the journal refused this stop for its age, so it is sent again without its meters
@@ -56,6 +57,7 @@ func (p *Pending) mayPrecedeBreaks() bool {
 
 // RecordAll queues some changes that were given together. A change that fails Check is refused.
 func (c *Core) RecordAll(changes []Change) []*Pending {
+	changes = c.byOwnUptimes(changes)
 	all := make([]*Pending, len(changes))
 	for i, undone := range undoneLater(changes) {
 		change := &changes[i]
@@ -101,15 +103,21 @@ func (c *Core) record(change *Change, undoneLater bool) *Pending {
 	return p
 }
 
-// recordOutsideRun is for a resize that lies in no known run. The resize is refused, unless it lies in a listed run
-// whose end the tracker has assumed: after the run's last change, and before its last renew.
+// recordOutsideRun is for a resize that lies in no known run. The resize is refused, unless the journal has it already, or it lies
+// in a listed run whose end the tracker has assumed: after the run's last change, and before its last renew.
 func (c *Core) recordOutsideRun(change *Change, p *Pending) *Pending {
 	s, l, at := p.sandbox, c.listed[change.Name], p.event.Time
 	c.retract(p)
 	if l == nil || !l.assumed || len(s.changes) > 0 || c.clockWasWrong || at <= max(l.changed, c.horizon()) || at > l.time {
-		c.recent.forget(p.id)
-		return &Pending{Done: true, Err: change.refusal(cell.Invalid, "it is not running, so it cannot have a resize. "+
-			"If it ran then, start a tracker whose history has that run's take, this resize and any stop")}
+		p.ifNew = change.refusal(cell.Invalid, "it is not running, so it cannot have a resize. "+
+			"If it ran then, start a tracker whose history has that run's take, this resize and any stop")
+		if !c.mayBeSaved(p) {
+			c.recent.forget(p.id)
+			return &Pending{Done: true, Err: p.ifNew}
+		}
+		p.sandbox, p.mustRepeat = nil, true
+		c.enqueue(p)
+		return p
 	}
 	l.terms, l.changed = p.own, at
 	p.sandbox = nil
@@ -118,6 +126,12 @@ func (c *Core) recordOutsideRun(change *Change, p *Pending) *Pending {
 	c.say(s, missingNote, c.lastAssumed)
 	c.say(s, heardNote, Moment{}).tag = tagOf(p.id)
 	return p
+}
+
+// mayBeSaved reports whether the journal may have a change, under any of its ids.
+func (c *Core) mayBeSaved(p *Pending) bool {
+	has := c.cfg.MayHaveID
+	return has != nil && (has(p.id) || slices.ContainsFunc(p.former, func(former event.FormerID) bool { return has(former.ID) }))
 }
 
 // IsOutdated takes a change that is Done and was not refused. It reports whether the change is an old take, resize or stop
@@ -136,6 +150,7 @@ func (c *Core) IsOutdated(p *Pending) bool {
 
 // Replay queues a part of the history, whose changes have passed CheckKept.
 func (c *Core) Replay(given []Change) []*Pending {
+	given = c.byOwnUptimes(given)
 	part := c.datedByOrder(given)
 	all := make([]*Pending, len(part))
 	for i := range part {
@@ -211,6 +226,10 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	if queued := c.byID[id.id]; queued != nil {
 		return queued
 	}
+	mayBeOld := history || event.TimeOf(change.At) <= c.steadySince
+	if id.named && mayBeOld && len(change.Meters) > 0 && (change.Step == Meter || change.Step == Resize) {
+		c.recent.addUnnamedIDs(&id, change)
+	}
 	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
 	if p.uptime.BootID == "" { // it dates nothing
 		p.uptime = event.Uptime{}
@@ -238,9 +257,10 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	s = c.getOrAdd(change.Name)
 	c.revive(s, p)
 	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
+	clearsUp := c.clearsUp(s, p)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
-	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew
+	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew || clearsUp
 	return p
 }
 

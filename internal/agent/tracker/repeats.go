@@ -44,10 +44,10 @@ func (c *Core) followsKnown(s *sandbox, result journal.Saved) bool {
 
 // savedByFailedTry reports whether a duplicate is the work of one of this tracker's appends, whose answer was lost.
 func (c *Core) savedByFailedTry(p *Pending, result journal.Saved) bool {
-	if p.savedBefore.Epoch == result.Epoch {
-		return p.tried && result.Seq > p.savedBefore.Seq
+	if result.Recalled && p.savedBefore.Epoch != result.Epoch {
+		return p.tried && result.Time > c.lastEvent
 	}
-	return p.tried && result.Time > c.lastEvent // the epoch has changed since
+	return p.tried && placeOf(result).after(placeOf(p.savedBefore))
 }
 
 // isNews reports whether a recorded change that another tracker has saved still says what runs. It does if the earlier daemon
@@ -99,7 +99,8 @@ func (c *Core) beganListedRun(take *Pending, list func() journal.Running) bool {
 	// The earlier daemon may have saved so recent a take after this one had read its history.
 	inTakeover := c.began.Time.Sub(at).Abs() < c.cfg.Lease && at <= c.now.Time
 	if l := c.listed[name]; l != nil && l.began.MayBe(change) { // this tracker has assumed the run's end
-		return inTakeover
+		// A client's first start has ended every run that it did not know. So a run that is listed when the client resumes is its own.
+		return inTakeover || c.cfg.Resumed
 	}
 	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == name && l.Began.MayBe(change) })
 	return listed || take.tried && list().Incomplete

@@ -32,6 +32,12 @@ type (
 	floorWatcher interface {
 		FloorUptime() time.Duration
 	}
+	idKeeper interface {
+		MayHaveID(id string) bool
+	}
+	uptimeKeeper interface {
+		OwnUptime(t event.Time, read event.Uptime) event.Uptime
+	}
 	orderKeeper interface {
 		KeepInOrder(readings []journal.Reading)
 	}
@@ -49,6 +55,12 @@ func (cfg Config) Connect(r Recorder) Config {
 	}
 	if watcher, can := methodsOf[floorWatcher](r, source); can {
 		cfg.FloorUptime = watcher.FloorUptime
+	}
+	if keeper, can := methodsOf[uptimeKeeper](r, source); can {
+		cfg.OwnUptime = keeper.OwnUptime
+	}
+	if keeper, can := methodsOf[idKeeper](r, source); can {
+		cfg.MayHaveID = keeper.MayHaveID
 	}
 	if keeper, can := methodsOf[orderKeeper](r, source); can {
 		cfg.KeepInOrder = keeper.KeepInOrder

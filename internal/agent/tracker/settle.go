@@ -163,6 +163,9 @@ func (c *Core) refused(p *Pending, refusal error) error {
 
 // conflict explains the journal's IDConflict.
 func (p *Pending) conflict() error {
+	if p.ifNew != nil {
+		return p.ifNew
+	}
 	if p.mustRepeat && p.event.Dimensions == nil && len(p.event.Values) > 0 {
 		return cell.Errorf(cell.Invalid, `sandbox %.200q: the history's %s of %v has meters that were never saved, and no dimensions: `+
 			`give it "dimensions", and an "id" of its own`, p.event.Sandbox, p.step, p.event.Time)
@@ -189,7 +192,11 @@ func (c *Core) restateOld(p *Pending, agedInQueue bool) bool {
 	current := len(from) == 1 || from[1].at > max(oldest, at.Time)
 	// If a tracker has run since that time and not known of the change, then a very slow clock dated it.
 	unsaved := agedInQueue || c.lastEvent < min(oldest, p.event.Time.Add(c.cfg.Lease))
-	if current && unsaved && (len(c.breaks) == 0 || c.breaks[len(c.breaks)-1].Up < p.event.Time) {
+	switch {
+	case !current || !unsaved || len(c.breaks) > 0 && c.breaks[len(c.breaks)-1].Up >= p.event.Time:
+	case len(from) == 1 && !c.started: // it ran so long only if the daemon names it
+		c.ranIfNamed[s] = at
+	case len(from) > 1 || agedInQueue || !s.missing:
 		c.say(s, renewal, at).terms = from[0].terms
 	}
 	return false
@@ -215,7 +222,7 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	if p.followsNo {
 		c.liftDenial(p)
 	}
-	if s.missing && !p.step.Takes() {
+	if s.missing && !p.step.Takes() && !p.replacesRun {
 		wasAssumed := c.overruleFirstNo(s, s.before(tagOf(p.id)), p.event.Time)
 		if wasAssumed && s.runs {
 			s.missing, s.denied = false, false

@@ -15,6 +15,8 @@ type terms struct {
 	Size
 	sizes      []event.Value
 	dimensions []event.Label
+	// listed says that the terms are from the journal's list, where a size of 0 may be one that the sandbox has inherited.
+	listed bool
 }
 
 // fill adds the terms and a lease to a take or renew.
@@ -24,6 +26,9 @@ func (t *terms) fill(e *event.Event, lease time.Duration) {
 		{Name: event.MemoryMiB, Amount: t.MemoryMiB},
 		{Name: event.VCPUMilli, Amount: t.VCPUMilli},
 	}, e.Values...)
+	if t.listed { // the biller keeps the last size that was given
+		e.Values = slices.DeleteFunc(e.Values, func(v event.Value) bool { return v.Amount == 0 })
+	}
 	e.Sizes, e.Dimensions = t.sizes, t.dimensions
 }
 
@@ -42,7 +47,8 @@ func (t *terms) setsKey() string { return trackerid.SetsKey(t.sizes, t.dimension
 
 type termsKey struct {
 	Size
-	sets string
+	sets   string
+	listed bool
 }
 
 // sharedTerms is the one copy of some terms. Its terms never change.
@@ -57,7 +63,7 @@ type termsTable map[termsKey]*sharedTerms
 
 // acquire returns the shared copy of t. Each call needs one call of release.
 func (all termsTable) acquire(t terms) *sharedTerms {
-	key := termsKey{t.Size, t.setsKey()}
+	key := termsKey{t.Size, t.setsKey(), t.listed}
 	shared := all[key]
 	if shared == nil {
 		t.sizes, t.dimensions = slices.Clone(t.sizes), slices.Clone(t.dimensions)

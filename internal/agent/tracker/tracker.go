@@ -184,6 +184,16 @@ func (t *Tracker) Vouch(names []Name) error {
 		"by this tracker: put its start, adopt or wake in the history (names that are unknown: %d)", unknown[0].Sandbox, unknown[0].Tenant, len(unknown))
 }
 
+// VouchAnew is Vouch for a client that resumes; see Core.VouchAnew.
+func (t *Tracker) VouchAnew(names []Name) error {
+	t.locked(func(c *Core) {
+		for _, name := range names {
+			c.VouchAnew(name)
+		}
+	})
+	return nil
+}
+
 // Start ends the history; see Core.Start. A second call only waits for the journal.
 func (t *Tracker) Start(ctx context.Context, renew bool) (err error) {
 	if err := t.save(ctx, func(*Core) {}); err != nil {
@@ -248,6 +258,7 @@ func (t *Tracker) RecordAll(ctx context.Context, changes []Change) (outdated []i
 // that is not running. The caller must leave out any sandbox that has changed since it was asked about.
 func (t *Tracker) Report(ctx context.Context, at Moment, alive, missing []Name) error {
 	return t.save(ctx, func(c *Core) {
+		at = c.byOwnUptime(at)
 		for _, name := range alive {
 			c.Report(at, name, true)
 		}

@@ -40,3 +40,27 @@ func (c *Core) agreesWithUptime(read Moment) bool {
 	}
 	return read.sharesClockWith(c.now.Moment) || slices.ContainsFunc(c.breaks, func(b *knownBreak) bool { return read.sharesClockWith(Moment{b.Shown, b.At}) })
 }
+
+// byOwnUptime returns a daemon's moment with its uptime on the journal's clock, which is the tracker's too.
+func (c *Core) byOwnUptime(at Moment) Moment {
+	if c.cfg.OwnUptime != nil {
+		at.Uptime = c.cfg.OwnUptime(at.Time, at.Uptime)
+	}
+	return at
+}
+
+// byOwnUptimes does that for some changes. It copies them if any needs it.
+func (c *Core) byOwnUptimes(given []Change) []Change {
+	changes := given
+	for i := range given {
+		own := c.byOwnUptime(Moment{event.TimeOf(given[i].At), given[i].Uptime}).Uptime
+		if own == given[i].Uptime {
+			continue
+		}
+		if &changes[0] == &given[0] {
+			changes = slices.Clone(given)
+		}
+		changes[i].Uptime = own
+	}
+	return changes
+}

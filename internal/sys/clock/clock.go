@@ -44,7 +44,7 @@ func readBoot() time.Duration {
 	if err := unix.ClockGettime(bootClock, &boot); err != nil {
 		panic("clock: the boot-time clock cannot be read: " + err.Error())
 	}
-	return time.Duration(boot.Nano())
+	return time.Duration(boot.Nano()) - removed.boot
 }
 
 // BootID is the kernel's.

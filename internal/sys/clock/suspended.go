@@ -50,5 +50,5 @@ func readMonotonic() time.Duration {
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &t); err != nil {
 		panic("clock: the monotonic clock cannot be read: " + err.Error())
 	}
-	return time.Duration(t.Nano())
+	return time.Duration(t.Nano()) - removed.monotonic
 }

@@ -22,20 +22,23 @@ import (
 
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
-	asked      event.Time // the caller's own time, if any
-	age        event.Time // that, as its age is judged
-	dated      event.Time // that, or its hold's
-	truly      event.Time // that, less the error of the clock that it is taken to be from
-	hints      *event.Hints
-	name       running.Name
-	kind       event.Type
-	values     uint32 // if it is a change: the hash of its content without labels or sets
-	namedMeter bool
-	Key        uint64 // of the id that it has once it is admitted, or zero
-	content    uint32
-	hasID      bool
-	ageless    bool // it may be of any age, as a repeat would change no bill
-	Recalled   bool // its first copy has been found among the events of another journal
+	asked         event.Time // the caller's own time, if any
+	age           event.Time // that, as its age is judged
+	dated         event.Time // that, or its hold's
+	truly         event.Time // that, less the error of the clock that it is taken to be from
+	hints         *event.Hints
+	name          running.Name
+	kind          event.Type
+	values        uint32     // if it is a change: the hash of its content without labels or sets
+	withoutMeters uint32     // if it is a tracker's stop with meters: the hash of its content without those
+	kept          event.Time // with moved, as TimeToKeep gives them
+	moved         bool
+	namedMeter    bool
+	Key           uint64 // of the id that it has once it is admitted, or zero
+	content       uint32
+	hasID         bool
+	ageless       bool // it may be of any age, as a repeat would change no bill
+	Recalled      bool // its first copy has been found among the events of another journal
 }
 
 var noHints event.Hints
@@ -61,11 +64,15 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 	}
 	q.Key, try.content = retryid.Key(e.ID), w.ContentHash(e)
 	try.Key, try.name, try.kind = q.Key, running.NameOf(e), e.Type
+	try.kept, try.moved = TimeToKeep(e)
 	try.namedMeter = e.Hints != nil && e.Type == event.Usage && trackerid.HasNamedID(e)
 	if e.Change != "" || len(try.hints.Former) > 0 {
 		bare := *e
 		bare.Sizes, bare.Dimensions = nil, nil
-		try.values = w.hash(&bare, nil)
+		if try.values = w.hash(&bare, nil); e.Type.IsStop() && len(e.Values) > 0 {
+			bare.Values = nil
+			try.withoutMeters = w.hash(&bare, nil)
+		}
 	}
 	return try, q
 }
@@ -145,7 +152,7 @@ type Admission struct {
 	boot         time.Duration
 	savedAt      event.Time
 	wall         event.Time
-	enrolled     event.Time
+	soleSince    event.Time
 	past         event.Time // no later start will find a time up to here ahead
 	byJournal    bool
 	age          ageCheck
@@ -157,11 +164,11 @@ type Admission struct {
 
 // Request is the state of the journal at one append or lookup.
 type Request struct {
-	At       stamp.Reading
-	Floor    event.Time
-	Enrolled event.Time         // the floor at which the present epoch began
-	Forsaken []lineage.Forsaken // the ids of these events count as unknown
-	LacksIDs bool               // the journal has yet to read another journal's ids from the cell
+	At        stamp.Reading
+	Floor     event.Time
+	SoleSince event.Time         // see lineage.State.SoleSince
+	Forsaken  []lineage.Forsaken // the ids of these events count as unknown
+	LacksIDs  bool               // the journal has yet to read another journal's ids from the cell
 
 	LacksFormerIDs bool // likewise, but only an event with event.Hints.Former must wait
 }
@@ -171,7 +178,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 	at := req.At
 	a := Admission{
 		g: g, forsaken: req.Forsaken, boot: now.Boot, savedAt: at.Time, byJournal: at.ByJournal,
-		wall: now.Wall, enrolled: req.Enrolled, past: at.Time.Add(g.opt.MaxSkew),
+		wall: now.Wall, soleSince: req.SoleSince, past: at.Time.Add(g.opt.MaxSkew),
 	}
 	if at.Unchecked {
 		a.past = min(a.past, req.Floor.Add(g.opt.MaxSkew))
@@ -223,7 +230,10 @@ func (a *Admission) Admit(try *attempt, q retryid.Query, result *Saved) error {
 		return err
 	case known && try.repeats(&first, asked):
 		*result = DuplicateOf(first)
+		result.Recalled = try.Recalled
 		return a.checkLast(try, first.Position)
+	case known && try.lostItsMeters(&first, asked):
+		return cmp.Or(a.age.check(try), ErrIDConflict)
 	case known || try.hints.MustRepeat:
 		return ErrIDConflict
 	}
@@ -232,7 +242,7 @@ func (a *Admission) Admit(try *attempt, q retryid.Query, result *Saved) error {
 	}
 	a.g.ahead.note(try.dated, a.wall, a.past)
 	a.g.IDs.Add(&retryid.Entry{
-		Key: q.Key, Position: place{Epoch: result.Epoch, Seq: result.Seq}, Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
+		Key: q.Key, Position: place{Epoch: result.Epoch, Seq: result.Seq}, Time: try.kept, Moved: try.moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.age})
 	return nil
 }
@@ -253,7 +263,7 @@ func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 		return first, false, ErrIDsLacking
 	case try.ageless:
 		return first, false, nil
-	case try.hints.WasInTime && try.dated >= a.enrolled: // another journal of the host may have saved an earlier one
+	case try.hints.WasInTime && try.dated >= a.soleSince: // another journal of the host may have saved an earlier one
 		return first, false, a.age.forgotten(try.dated, try.truly)
 	}
 	return first, false, a.age.check(try)
@@ -313,6 +323,8 @@ type Saved struct {
 	Duplicate bool        `json:"duplicate"` // its id was saved before, and this is that result
 	// Former is for a tracker. It says which of the event's former ids made it a duplicate, from 1.
 	Former uint8 `json:"-"`
+	// Recalled is for a tracker too. It says that another journal saved the first copy.
+	Recalled bool `json:"-"`
 	// MayBeAnother says that an equal meter may have been saved under that id. See event.Hints.MarksPrevious.
 	MayBeAnother bool `json:"-"`
 }

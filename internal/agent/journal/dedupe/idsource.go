@@ -46,7 +46,8 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 			if r.Blind() {
 				age.Saved = retryid.Unknown
 			}
-			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.ContentHash(e), Asked: AskedIn(r, e)}
+			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Content: w.ContentHash(e), Asked: AskedIn(r, e)}
+			entry.Time, entry.Moved = TimeToKeep(e)
 			// A carried event's id keeps its first entry. If that entry may be a forsaken event's, this event must replace it.
 			carried := (at.Epoch != s.history.Epoch() || at.Seq <= s.state.Carried) && len(s.state.Forsaken) == 0
 			if err := visit(&entry, age, carried); err != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
@@ -18,9 +19,27 @@ func (try *attempt) repeats(first *retryid.Entry, asked retryid.Asked) bool {
 	// What landed with a local id does not show who made that id. So the hash of a take, resize or stop then leaves
 	// out its sets. That of a meter covers its labels, and the id and the time must do.
 	sameContent := first.Content == try.content || try.Recalled && (try.namedMeter || first.Content == try.values)
-	// The entry of a moved event no longer has its time.
-	rounded := try.hints.Rounded && (first.Moved || first.Time.Sub(try.truly).Abs() <= MaxRounding)
-	return try.hints.DerivedID || sameContent && (rounded || !first.Asked.Contradicts(asked))
+	return try.hints.DerivedID || sameContent && try.hasTimeOf(first, asked)
+}
+
+// hasTimeOf reports whether an attempt may have the time of the event that has its id. An entry that says Moved lacks that time.
+func (try *attempt) hasTimeOf(first *retryid.Entry, asked retryid.Asked) bool {
+	near := func(t event.Time) bool { return first.Time.Sub(t).Abs() <= MaxRounding }
+	return try.hints.Rounded && (first.Moved || near(try.asked) || near(try.truly)) || !first.Asked.Contradicts(asked)
+}
+
+// TimeToKeep returns the Time and Moved for the entry of a placed event. For a change that its daemon has named, that is the time
+// which the daemon gave, since a rounded time must be compared with that. No reply shows where such a change has landed.
+func TimeToKeep(e *event.Event) (t event.Time, moved bool) {
+	if e.Moved() && trackerid.HasNamedID(e) && retime.HasRoomForFirstTime(e) {
+		return e.FirstTime(), false
+	}
+	return e.Time, e.Moved()
+}
+
+// lostItsMeters reports whether the attempt is a stop that release 0.6.0 found too old, and saved without its meters under the same id.
+func (try *attempt) lostItsMeters(first *retryid.Entry, asked retryid.Asked) bool {
+	return try.withoutMeters != 0 && first.Content == try.withoutMeters && try.hasTimeOf(first, asked)
 }
 
 // findOther is find for an id that is not the attempt's own.
@@ -31,6 +50,12 @@ func (a *Admission) findOther(try *attempt, id string) (first retryid.Entry, kno
 		return first, false, a.g.opt.ReadFailed(err, a.boot)
 	}
 	return first, known, nil
+}
+
+// MayKnow reports whether an id is remembered, or cannot be looked up.
+func (a *Admission) MayKnow(id string) bool {
+	_, known, err := a.findOther(new(attempt), id)
+	return known || err != nil
 }
 
 // findFormer makes the result a duplicate's if the event has been saved under one of its former ids.
@@ -49,6 +74,7 @@ func (a *Admission) findFormer(try *attempt, result *Saved) error {
 		}
 		try.Key, try.Recalled = retryid.Key(former.ID), other.Recalled
 		*result = DuplicateOf(first)
+		result.Recalled = other.Recalled
 		result.Former, result.MayBeAnother = uint8(i+1), former.Reading != 0 && !first.Asked.IsTime()
 		return nil
 	}

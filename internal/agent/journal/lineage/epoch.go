@@ -44,6 +44,19 @@ func (s State) rememberedPast(log *wal.Log) []Past {
 	return slices.Clone(past)
 }
 
+// SoleSince is the floor from which no other journal is known to have saved the host's events. That is where the journal's
+// unbroken row of epochs began, unless it has been a copy since.
+func (s State) SoleSince() event.Time {
+	since, epoch := s.EnrolFloor, s.Epoch
+	for _, p := range slices.Backward(s.Past) {
+		if p.Epoch != epoch-1 || p.Enrolment.Shared != nil {
+			break
+		}
+		since, epoch = p.EnrolFloor, p.Epoch
+	}
+	return max(since, min(s.CopyUntil, s.EnrolFloor))
+}
+
 // LeftBehind stands in for that until the store has spoken: the events that were neither seen to land nor carried.
 func (s State) LeftBehind() wal.ByEpoch {
 	left := wal.ByEpoch{}

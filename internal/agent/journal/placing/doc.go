@@ -8,7 +8,8 @@
 //
 //  1. No event is given a time below the floor, or below the start of its tenant's grant.
 //  2. After a small step back, an event moves up by no more than the step, and only to an event of its own sandbox.
-//  3. A Placer has no file. A start works out its state again from the saved events and the holds.
+//  3. A tracker's change moves up by no more than a second, and only to the change that it follows.
+//  4. A Placer has no file. A start works out its state again from the saved events and the holds.
 package placing
 
 import (

@@ -55,7 +55,9 @@ type Append struct {
 	Spell  event.Time     // the name of the present spell, or Unset if the time is checked
 	Source running.Source // the list's Source for that spell
 
-	turns appendTurns
+	turns   appendTurns
+	changed map[running.Name]event.Time // the latest of each sandbox's new changes
+	repeats map[running.Name]event.Seq  // see NoteRepeat
 }
 
 // placement is how one event got its time.
@@ -83,6 +85,7 @@ func (pl *Placer) Place(given, placed *event.Event, seq event.Seq, least event.T
 	pl.keepInLife(given, placed, &result, a)
 	pl.keepOrder(given, placed, &result, a)
 	if given.Tracked {
+		pl.follow(given, placed, &result, a)
 		placed.Boot = pl.clocks.BootOf(result.Dating, a.At)
 	}
 	result.Record = pl.clocks.RecordOf(result.Dating, a.Spell, &a.At, a.Floor)

@@ -165,6 +165,9 @@ func (r *Reading) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scrat
 	ids := r.rc.Guard.IDs
 	key, keyed := clues.KeyOf(at.Seq, e)
 	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.LandedContent(e, key)}
+	if e.Type == event.Usage { // of any other change, a tracker needs to know when it landed
+		entry.Time, entry.Moved = dedupe.TimeToKeep(e)
+	}
 	if !keyed {
 		return r.takeTwin(&entry, w.TwinKey(e, e.FirstTime()), e)
 	}

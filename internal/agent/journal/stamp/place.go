@@ -36,7 +36,11 @@ func (s *Clocks) Date(e *event.Event, at *Reading) Dating {
 	case e.Time == event.Unset:
 		return Dating{Present: at.Unchecked, Given: at.Stamp, stamped: true}
 	case s.UptimeOf(e, at).BootID != "":
-		d := s.dateByUptime(e.Time, &e.Hints.Uptime, *at)
+		read := &e.Hints.Uptime
+		if s.uptimeLead != 0 {
+			read = new(s.OwnUptime(e.Time, *read))
+		}
+		d := s.dateByUptime(e.Time, read, *at)
 		d.Bare = d.Bare || e.Hints.Deduced
 		return d
 	case at.ByJournal && at.ByClock != Clock{}:

@@ -102,6 +102,7 @@ type Clocks struct {
 	newWalls    bool // since the last try to save them
 	newBoots    bool // the same
 	maxLate     time.Duration
+	uptimeLead  time.Duration
 	keeper      *Timekeeper
 	holds       *holds.Table
 	foreign     *Foreign
@@ -110,19 +111,20 @@ type Clocks struct {
 
 // Options is what a record of clocks needs of its journal.
 type Options struct {
-	FS      disk.FS
-	Dir     string
-	MaxLate time.Duration // how old a caller's time may be
-	Keeper  *Timekeeper
-	Holds   *holds.Table
-	Foreign *Foreign
+	FS         disk.FS
+	Dir        string
+	MaxLate    time.Duration // how old a caller's time may be
+	UptimeLead time.Duration // of the journal's boot-time clock over the kernel's
+	Keeper     *Timekeeper
+	Holds      *holds.Table
+	Foreign    *Foreign
 }
 
 // New returns an empty record. It reads no file.
 func New(opt Options) Clocks {
 	return Clocks{
 		files: newSpellFiles(opt.FS, opt.Dir), bootID: opt.Keeper.bootID, maxSkew: opt.Keeper.maxSkew, maxLate: opt.MaxLate,
-		keeper: opt.Keeper, holds: opt.Holds, foreign: opt.Foreign,
+		uptimeLead: opt.UptimeLead, keeper: opt.Keeper, holds: opt.Holds, foreign: opt.Foreign,
 	}
 }
 

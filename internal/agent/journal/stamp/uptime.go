@@ -91,10 +91,25 @@ func (s *Clocks) UptimeOf(e *event.Event, at *Reading) event.Uptime {
 	if e.Hints == nil || e.Time == event.Unset || e.Hold != "" {
 		return event.Uptime{}
 	}
-	if read := e.Hints.Uptime; read.Elapsed >= 0 && (read.BootID != s.bootID || read.Elapsed <= at.Boot) {
+	if read := s.OwnUptime(e.Time, e.Hints.Uptime); read.Elapsed >= 0 && (read.BootID != s.bootID || read.Elapsed <= at.Boot) {
 		return read
 	}
 	return event.Uptime{}
+}
+
+// OwnUptime puts a caller's reading on the journal's boot-time clock, if that is a time namespace's. The clients give the kernel's
+// uptime, and another caller in the namespace may give the namespace's. The time that was read with it tells which.
+func (s *Clocks) OwnUptime(t event.Time, read event.Uptime) event.Uptime {
+	if s.uptimeLead == 0 || !s.Walls.Saw(read.BootID) {
+		return read
+	}
+	misfit := func(by event.Uptime) clock.Offset {
+		return apart(s.Walls.at(by, t).Offset, clock.OffsetOf(t, by.Elapsed))
+	}
+	if moved := (event.Uptime{BootID: read.BootID, Elapsed: read.Elapsed + s.uptimeLead}); misfit(moved) < misfit(read) {
+		return moved
+	}
+	return read
 }
 
 // dateByUptime takes a time that was read together with the boot-time clock. The journal knows the true time of any such

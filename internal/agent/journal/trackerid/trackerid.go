@@ -33,6 +33,12 @@ func NamedID(name running.Name, given string) string {
 	return TimedID(name, 0, "id "+given)[:markFrom] + markOfNamed(name)
 }
 
+// WithoutMeters takes the NamedID of a stop, and returns the id of that stop with its meters left out. The two begin and end alike.
+func WithoutMeters(id string) string {
+	const from = len("01234567-0123-")
+	return id[:from] + TimedID(running.Name{}, 0, id)[from:markFrom] + id[markFrom:]
+}
+
 func markOfNamed(name running.Name) string { return TimedID(name, 0, "named")[markFrom:] }
 
 // HasNamedID reports whether an event's id is from NamedID.

@@ -1,0 +1,17 @@
+# Bug 5035: a daemon in a time namespace was misdated
+
+**Area.** trackers
+
+**Found by** a model-run test of 0.6.0 on real processes.
+
+**Showed.** A daemon's boot-time clock was 60 s behind the agent's, under the same boot id. 33 s were charged for 6.6.
+
+**Cause.** The journal took every uptime of its boot id for a reading of its own clock.
+
+**Fix.** The Go, Python and TypeScript clients subtract their namespace's offset, and so does a journal that a Go daemon embeds. The `plimsoll` program keeps its namespace's clock, as its files have earlier readings of that. If that clock has an offset, the journal tries an uptime both ways, and takes the one that fits the wall clock.
+
+**Cost.** A daemon that reads uptimes itself must subtract the offset.
+
+**Rejected, and what is left.** An agent that restarts in another namespace of the same boot still sees its uptime jump.
+
+**Tests.** `TestBug5035…` in `clock` and `journal`, and the tests of that number in both clients.
