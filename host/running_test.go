@@ -97,8 +97,9 @@ func TestBug2245ASlowAliveDoesNotFreeADaemonsAbsence(t *testing.T) {
 func TestBug2246APassingNoAtTheStartDoesNotFreeADaemonsAbsence(t *testing.T) {
 	for name, script := range map[string]func(*bench) (want string){
 		"a yes follows":                          func(b *bench) string { b.dead.Store(false); b.record(host.End, 150, 0); return "0-150 x1" },
-		"a stop follows":                         func(b *bench) string { b.record(host.End, 102, 0); return "0-102 x1" },
-		"a stop follows after more than a lease": func(b *bench) string { b.record(host.End, 151, 0); return "0-151 x1" },
+		"a stop follows":                         func(b *bench) string { b.record(host.End, 102, 0); return "" },
+		"a stop follows after more than a lease": func(b *bench) string { b.record(host.End, 151, 0); return "" },
+		"a stop from the absence follows":        func(b *bench) string { b.record(host.End, 99, 0); return "0-99 x1" },
 		"a yes follows after more than a lease": func(b *bench) string {
 			b.until(151)
 			b.dead.Store(false)

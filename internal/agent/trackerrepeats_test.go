@@ -78,7 +78,10 @@ func TestBug644AResizeTakesBackAnAssumedEnd(t *testing.T) {
 	r.does("PUT old", object{"history": old})
 	resize := change("a", "resize", time.Now())
 	r.does("PUT new", object{})
-	r.denies("POST new/changes", object{"seq": 1, "changes": old[1:]}, cell.Invalid, "not running")
+	if reply := r.does("POST new/changes", object{"seq": 1, "changes": old[1:]}); len(reply.Stopped) != 1 || len(reply.Outdated) != 1 {
+		t.Errorf("for a resize that is given again, the reply is %+v", reply)
+	}
+	r.denies("POST new/changes", object{"seq": 1, "changes": []object{change("a", "resize", now.Add(-3*time.Hour))}}, cell.Invalid, "not running")
 	if reply := r.does("POST new/changes", object{"seq": 2, "changes": []object{resize}}); len(reply.Stopped) > 0 {
 		t.Errorf("the stopped sandboxes are %v", reply.Stopped)
 	}

@@ -134,10 +134,10 @@ func TestBug3400AnUnknownNameFailsOnlyADaemonsOwnStart(t *testing.T) {
 	if _, err := r.ask("PUT d", start); cell.CodeOf(err) != cell.Invalid {
 		t.Errorf("the start gives %v", err)
 	}
-	if stopped := r.does("PUT d", with(start, object{"resume": true})).Stopped; len(stopped) != 1 || stopped[0].Sandbox != "lost" {
+	if stopped := r.does("PUT d", with(start, object{"resume": true})).Stopped; len(stopped) > 0 {
 		t.Errorf("the reply has %v as stopped", stopped)
 	}
-	r.wantListed("a")
+	r.wantListed("a", "lost")
 }
 
 func TestBug3400ANamedSandboxStaysStoppedHoweverManyOthersItsHistoryStops(t *testing.T) {
