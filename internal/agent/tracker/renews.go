@@ -132,7 +132,7 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 // sayRenew queues a renew. While the journal fails, a renew takes the place of the one before. The first renew after
 // a take, a no or a break stays, since it may be the first evidence that the sandbox ran.
 func (c *Core) sayRenew(s *sandbox, at Moment) {
-	if last := s.last(); last.kind.IsTake() && last.at > c.now.Time && last.at.Sub(at.Time) <= prompt {
+	if last := s.last(); last.kind.IsTake() && last.at > c.now.Time && last.at.Sub(at.Time) <= prompt && !c.clockWasWrong {
 		return // the renew would begin the run before a take that is dated just ahead, and so before a stop that follows that take
 	}
 	s.lastRenew = max(s.lastRenew, at.Time)
