@@ -126,7 +126,7 @@ func (s *Store) readStretch(from uint64, within upkeep.Span) {
 		*read = stretch{from: from, next: within.From + max(uint64(len(entries)), 1)}
 		for _, e := range entries {
 			if datadir.IsApps(e) {
-				read.entries = append(read.entries, CutEntry{Term: e.Term, Data: e.Data, Applied: true})
+				read.entries = append(read.entries, CutEntry{Index: e.Index, Term: e.Term, Data: e.Data, Applied: true})
 			}
 		}
 	})

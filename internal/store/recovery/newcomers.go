@@ -1,10 +1,11 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
-	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/checked"
@@ -39,6 +40,8 @@ type search struct {
 	keys  int    // about how many keys have been gathered
 	next  uint64 // the next entry to read
 	end   uint64 // from this entry on, newcomers are compared as they land
+	// tables has the definitions of the hosts that are searched for. A leader with no kept events takes numbered blocks.
+	tables entry.Tables
 }
 
 type searchStage int
@@ -86,12 +89,12 @@ func (s *salvage) noteNewcomers(p *ledger.Producer, b *checked.Batch) {
 	}
 }
 
-// landedBatch turns a landing of the log or of a part, which was checked when it first landed, back into a batch.
-// It returns nil if the landing's clues are broken, or its block is numbered. Such a newcomer stays uncompared.
+// landedBatch turns an ordinary landing of the log or of a part, which was checked when it first landed, back into a batch.
+// It returns nil if the landing's clues are broken. Such a newcomer stays uncompared.
 func landedBatch(l *wire.Landing, e *wire.Entry) *checked.Batch {
 	first := event.Seq(l.FirstSeq)
 	clues, err := clue.In(e, event.Producer{Host: l.Host, Epoch: event.Epoch(l.Epoch)}, first, int(l.Count))
-	if err != nil || generation.Is(l.Block) {
+	if err != nil {
 		return nil
 	}
 	return &checked.Batch{Batch: &wire.Batch{FirstSeq: l.FirstSeq, Count: l.Count, Block: l.Block, Clues: clues.Wire(first, int(l.Count))}}
@@ -170,8 +173,14 @@ func (s *salvage) searchEntry(head *ledger.Ledger, from consensus.CutEntry) {
 	if e.Parse(from.Data) != nil || e.Term != from.Term {
 		return
 	}
+	e.Landings = slices.DeleteFunc(e.Landings, func(l entry.Landing) bool {
+		n := s.hosts[string(l.Host)]
+		return n == nil || n.compared == nil || l.Count == 0
+	})
+	s.search.tables.Follow(from.Index, &e)
 	for _, l := range e.Landings {
-		if n := s.hosts[string(l.Host)]; n == nil || n.compared == nil || l.Count == 0 {
+		var err error
+		if l.Block, err = l.Plain(); err != nil { // the log has lost its definitions, so it stays uncompared
 			continue
 		}
 		if b := landedBatch(l.Wire(), &wire.Entry{Clues: e.Clues}); b != nil {
