@@ -84,7 +84,8 @@ func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) (missing
 	if len(l.pin.CloseAt) > 0 { // they may have been due later
 		billedBefore = latest.End
 	}
-	l.notef("a loss is declared in %d of the windows, but each such host has returned, and the events in its journal have since been billed, in the windows before %v",
+	l.notef("a loss is declared in %d of the windows, but each such host has returned, and the events in its journal have since been billed, in the windows before %v. "+
+		"If a host came back from a backup or an image, what it saved after that is still missing",
 		doubts.WindowsWithLosses, billedBefore)
 	return nil, err
 }

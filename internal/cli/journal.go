@@ -86,6 +86,9 @@ func (v *journalVerifyCmd) Run(_ context.Context, c *console) error {
 		}
 		err = errors.Join(err, fmt.Errorf("%w: %s", &d, effect))
 	}
+	for _, d := range r.Earlier {
+		err = errors.Join(err, fmt.Errorf("in epoch %d, %w: they may not have landed", d.Epoch, &d.Damage))
+	}
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -35,6 +36,14 @@ type Report struct {
 	Events    uint64    `json:"events"`     // that can be read
 	Bytes     int64     `json:"bytes"`
 	Damage    []Damage  `json:"damage"`
+	// Earlier is the damage in earlier epochs, to events that the journal has neither carried on nor seen land.
+	Earlier []EarlierDamage `json:"earlier_damage,omitzero"`
+}
+
+// EarlierDamage counts its seqs in an earlier epoch.
+type EarlierDamage struct {
+	Epoch event.Epoch `json:"epoch"`
+	Damage
 }
 
 // FirstSeq is the first event that has not been trimmed.
@@ -45,8 +54,27 @@ func (j *Journal) FirstSeq() event.Seq {
 	return min(j.log.FirstOfEpoch().End().Seq, j.verified.Seq) + 1
 }
 
-// Verify reads every event of the present epoch, and recomputes the running checksum.
+// Verify reads every event of the present epoch and those that earlier epochs have left behind, and recomputes the running checksum.
 func (j *Journal) Verify() (Report, error) {
+	report, err := j.verifyEpoch()
+	left := j.state.LeftBehind()
+	for _, p := range j.state.Past {
+		if err != nil || len(left[p.Epoch]) == 0 || p.Epoch < j.log.Segments()[0].Epoch() { // its files stay while the cell awaits any
+			continue
+		}
+		var earlier Report
+		earlier, err = j.View(p).verifyEpoch()
+		for _, d := range earlier.Damage {
+			damaged := runs.Between(d.From-1, d.To)
+			for _, r := range damaged.Without(damaged.Without(left[p.Epoch])) {
+				report.Earlier = append(report.Earlier, EarlierDamage{p.Epoch, Damage{File: d.File, From: r.After + 1, To: r.Through}})
+			}
+		}
+	}
+	return report, err
+}
+
+func (j *Journal) verifyEpoch() (Report, error) {
 	report := Report{
 		Producer: j.Producer(), Sealed: j.state.Seal != nil, FirstSeq: j.FirstSeq(),
 		SavedSeq: j.Saved().Seq, LandedSeq: j.verified.Seq, Bytes: j.log.Bytes(), Damage: []Damage{},

@@ -453,7 +453,8 @@ func (j *Journal) claim() error {
 
 func errUnsealedCopy(dir, host string) error {
 	return fmt.Errorf("%s is an unsealed copy of the journal of %s, and the original may hold more events: "+
-		"run `plimsoll journal seal` on the original, and copy it again", dir, host)
+		"if the original is intact, run `plimsoll journal seal` on it and make a new copy; if it is damaged or gone, keep this copy, "+
+		"run `plimsoll agent --host %[2]s --dir %[1]s` until it has connected, and then stop that agent and adopt the copy", dir, host)
 }
 
 func (j *Journal) newState() (lineage.State, error) {

@@ -68,6 +68,47 @@ func TestP1WaitLandedFailsWhileDamagedEventsAreOwed(t *testing.T) {
 	c.wantEachOnce(2)
 }
 
+// stallsAsDamaged returns a running producer that has gone on without two damaged events, and a backup that has them intact.
+func (c *testCell) stallsAsDamaged() (p *Producer, fs, backup *memdisk.FS) {
+	fs = memdisk.New(1)
+	c.check(c.open(c.config(fs, false)).Close())
+	c.saveCutOff(fs, 2)
+	c.saveCutOff(fs, 3)
+	backup = fs.Copy()
+	fs.FlipBitAt(fs.Paths()[0], 75)
+	p = c.open(c.config(fs, false))
+	c.wantStates("live 0, live 3")
+	return p, fs, backup
+}
+
+func TestBug5063VerifyShowsTheDamageThatAnEarlierEpochStallsFor(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := startCell(t)
+	p, fs, _ := c.stallsAsDamaged()
+	c.check(p.Close())
+	report := testkit.Must(testkit.Must(journal.Inspect(fs, c.config(fs, false).Dir)).Verify())
+	if d := report.Earlier; report.Epoch != 2 || len(d) != 1 || d[0].Epoch != 1 || d[0].From != 1 || d[0].To != 2 {
+		t.Fatalf("the report is %+v", report)
+	}
+}
+
+func TestBug5014TheAdviceForAnUnsealedBackupLandsTheDamagedEvents(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := startCell(t)
+	_, _, backup := c.stallsAsDamaged()
+	if err := c.adopt(backup); err == nil || !strings.Contains(err.Error(), "keep this copy, run `plimsoll agent --host h") {
+		t.Fatalf("adopting the backup gives %v", err)
+	}
+	p := c.open(c.config(backup, false))
+	c.eventually("the backup's agent connect", func() bool { return p.Status().Connected })
+	c.check(p.Close())
+	c.check(c.adopt(backup))
+	c.wantWatermarkToPassNow()
+	c.wantEachOnce(0)
+}
+
 // The old epoch stalls for what the original may have saved, none of which is the copy's.
 func TestWaitLandedVouchesForACopyWhoseOriginalIsAway(t *testing.T) {
 	testkit.Slow(t)

@@ -1,11 +1,13 @@
 package shipper
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestBug2410AHostShipsNothingToALifeThatAConfirmedRecoveryHasEnded(t *testing.T) {
@@ -69,4 +71,24 @@ func TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess(t *testing.T) {
 	if _, landed := w.store.landed[name]; landed || m.s.LeftOut() != 1 {
 		t.Fatalf("the event has landed: %v, and the adoption counts %d as left out: %+v", landed, m.s.LeftOut(), m.s.Status())
 	}
+}
+
+func TestBug5013AnEventThatWasBilledBeforeARecoveryLandsWhenItsDiskTurnsUp(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor, name := w.store.survivor(), m.save(1)[0]
+	w.run(10 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.settleRecovery(true)
+	w.run(time.Minute)
+
+	m.cut = false
+	m.reboot()
+	w.run(time.Minute)
+	var wrong error
+	if _, landed := w.store.landed[name]; !landed {
+		wrong = errors.New("the journal is connected, and readers still lack its event")
+	}
+	testkit.KnownBug(t, 5013, wrong)
 }

@@ -192,4 +192,5 @@ func TestBug3015BillsSaysThatALostHostHasSinceBeenBilled(t *testing.T) {
 	_ = namesake.end(syscall.SIGTERM)
 	h.boot(l.store)
 	l.await("have since been billed", says)
+	l.await("an image, what it saved after that is still missing", says) // bug 5062
 }
