@@ -24,11 +24,11 @@ func readOffsets() offsets {
 func parseOffsets(text string) (found offsets) {
 	for line := range strings.Lines(text) {
 		var name string
-		var seconds, nanoseconds time.Duration
+		var seconds, nanoseconds int64
 		if _, err := fmt.Sscan(line, &name, &seconds, &nanoseconds); err != nil {
 			continue
 		}
-		switch offset := seconds*time.Second + nanoseconds; name {
+		switch offset := time.Duration(seconds*1e9 + nanoseconds); name {
 		case "boottime":
 			found.boot = offset
 		case "monotonic":
