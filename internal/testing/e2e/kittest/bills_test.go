@@ -123,6 +123,10 @@ func wantBilled(t *testing.T, binary, db string, worlds ...*world) {
 		}
 	}
 	unresolved := slices.DeleteFunc(closedRows(t, binary, db, end, "--unresolved"), func(r row) bool {
+		if r.Reason == "unwatched" && r.Sandbox == "" && slices.ContainsFunc(worlds, func(w *world) bool { return r.Window.Before(w.releasedUntil) }) {
+			t.Logf("a tracker of release 0.6.0 has left %+v", r)
+			return true
+		}
 		return r.Reason == "guessed" && r.Sandbox != "" && slices.ContainsFunc(worlds, func(w *world) bool { return w.mayBeGuessed == r.Sandbox })
 	})
 	if len(tenantsSeen) != len(tenants) || len(unresolved) > 0 {

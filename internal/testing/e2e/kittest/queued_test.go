@@ -90,12 +90,14 @@ func (d *busyDaemon) during(happen func()) {
 
 // interrupt kills the agent under load, and starts it as a binary. That takes about a second. If a busy machine
 // makes it last for over the skew, counted from the agent's last sign of life, the gateway's bare times are rightly marked.
-func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string) {
+// It returns when the agent was dead.
+func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string) (killed time.Time) {
 	starts := func() int { return strings.Count(agent.Output(), "agent is listening") }
 	var lastSign time.Time
 	d.during(func() {
 		lastSign = time.Now().Add(-stamp.CeilingLead)
 		agent.Kill()
+		killed = time.Now()
 	})
 	d.during(func() {
 		before := starts()
@@ -105,6 +107,7 @@ func (d *busyDaemon) interrupt(agent *upgradetest.Host, binary string) {
 			d.mayBeGuessed = "gateway"
 		}
 	})
+	return killed
 }
 
 // wantQueuedMetersBilledOnce follows the changelog's steps from release 0.6.0, with a daemon on that release's client and then on this one.
@@ -125,7 +128,7 @@ func wantQueuedMetersBilledOnce(t *testing.T, released, present []string) {
 	d.restart(released, d.running()) // its history has what the new agent saved
 	d.during(l.Upgrade)
 
-	d.interrupt(agent, r.New)
+	d.releasedUntil = d.interrupt(agent, r.New)
 	if log := d.process.log(); strings.Contains(log, "is refused") {
 		t.Errorf("the old client has dropped a change:\n%s", log)
 	}

@@ -115,6 +115,7 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	}
 	f.agentBinary = r.New
 	f.agent.Restart(r.New)
+	f.pyWorld.releasedUntil = time.Now()
 	goBinary, pySource = testkit.Program(t, "examples/daemon"), module
 	f.during("the new daemons", func() {})
 	f.during("all new, with replicas killed", func() { f.killReplicas(r.New) })

@@ -29,6 +29,8 @@ type world struct {
 
 	// mayBeGuessed is a sandbox that has given bare times while its agent was down for over the skew, or is empty.
 	mayBeGuessed string
+	// releasedUntil is when a tracker of release 0.6.0 last ran for it. That release has bug 5060, which no later one can take back.
+	releasedUntil time.Time
 }
 
 func newWorld(t *testing.T, seed uint64, command func(string) *exec.Cmd) *world {
