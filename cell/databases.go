@@ -13,7 +13,7 @@ import (
 // WitnessLevel is the level from which a cell keeps a Database.
 const WitnessLevel = 3
 
-// Database is what a billing database has told a cell. Its times never fall, and its lists never shrink.
+// Database is what a billing database has told a cell. Its times never fall, and its list of cells never shrinks.
 type Database struct {
 	// Owner is that of its position. A copy, or a database that has gone back, has another Owner and the same ID.
 	Owner    string       `json:"owner"`
@@ -34,6 +34,21 @@ type Database struct {
 type CloseAtChange struct {
 	From   event.Time `json:"from"`
 	Cutoff bool       `json:"cutoff"` // or else at the watermark
+	// Round rises when a change takes back others, which no window has closed by. Those have a lower Round, and no earlier From.
+	// It needs FourthLevel.
+	Round uint32 `json:"round,omitzero"`
+}
+
+// AtLevel returns what a cell of some level can keep of it.
+func (d *Database) AtLevel(level int) *Database {
+	kept := *d
+	if level < FourthLevel {
+		kept.CloseAt = slices.Clone(d.CloseAt)
+		for i := range kept.CloseAt {
+			kept.CloseAt[i].Round = 0
+		}
+	}
+	return &kept
 }
 
 // Slot returns the place in Cells of the one with an id, or -1.
@@ -68,6 +83,11 @@ type Testimony struct {
 	Published     event.Time    `json:"published,omitzero"`
 	BilledThrough event.Time    `json:"billed_through,omitzero"`
 	BilledDigest  *event.Digest `json:"billed_digest,omitzero"`
+	// BilledLanded says, if the request has a Window, that all the events of those bills have landed again or may yet.
+	BilledLanded bool `json:"billed_landed,omitzero"`
+	// LateThrough is that of those Bills, if they had one. SurvivorCutoff is then the cutoff with which the recovery began.
+	LateThrough    event.Time `json:"late_through,omitzero"`
+	SurvivorCutoff event.Time `json:"survivor_cutoff,omitzero"`
 }
 
 // Merged returns what the cell keeps for a database that has just told it said.
@@ -91,9 +111,17 @@ func (t *Testimony) Merged(said Database) Database {
 	return kept
 }
 
-// MergeCloseAt returns the changes of both lists, in order. Of two with the same From, it takes the one in kept.
+// MergeCloseAt returns the changes of both lists that none has taken back, in order. Of two with the same From and Round, it takes the one in kept.
 func MergeCloseAt(kept, said []CloseAtChange) []CloseAtChange {
 	all := slices.Concat(kept, said)
-	slices.SortStableFunc(all, func(a, b CloseAtChange) int { return cmp.Compare(a.From, b.From) })
-	return slices.CompactFunc(all, func(a, b CloseAtChange) bool { return a.From == b.From })
+	slices.SortStableFunc(all, func(a, b CloseAtChange) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Round, a.Round))
+	})
+	merged := all[:0]
+	for _, change := range all {
+		if n := len(merged); n == 0 || change.From > merged[n-1].From && change.Round >= merged[n-1].Round {
+			merged = append(merged, change)
+		}
+	}
+	return merged
 }

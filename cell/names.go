@@ -55,6 +55,9 @@ type Bills struct {
 	Before event.Time `json:"before,omitzero"`
 	// IncompleteFrom, if set, is the last window's complete_through, which is before its end. Only the last part has it.
 	IncompleteFrom event.Time `json:"incomplete_from,omitzero"`
+	// LateThrough is a time from which no window had late events of the cell, nor is owed any. If the last window is incomplete, it is
+	// just after Before. Only the last part has it, and only from FourthLevel.
+	LateThrough event.Time `json:"late_through,omitzero"`
 	// Level stands in place of the rest. It is the highest level at which the biller has read the cell.
 	Level int `json:"level,omitzero"`
 	// Word stands in place of the rest, for a biller that keeps no record.

@@ -490,7 +490,7 @@ paths:
     post:
       tags: [store]
       operationId: witnessDatabase
-      summary: What billing databases have told the cell. The biller compares that with its own, and adds to it.
+      summary: What billing databases have told the cell. The biller compares that with its own, and adds to it. It needs the role biller or operator.
       requestBody:
         content:
           application/json:

@@ -396,6 +396,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1885](1885-a-second-reading-of-numbered-blocks.md): No numbered event was misread on real processes, and what a blackout with wrong clocks now costs.
 - [1990](1990-the-figures-of-0.6.0.md): Every run of this release on one machine, beside 0.5.0.
 - [1970](1970-the-outside-check-of-0-6.md): Amendments and sums seen from outside, a starved proxy, and every run's verdict.
+- [2130](2130-ids-without-claims.md): Databases that share their ids go by evidence or refuse, and what claims in the cells would add.
 
 ## Suspicions that were looked into
 

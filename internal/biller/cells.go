@@ -105,7 +105,7 @@ func (b *biller) pinCells(ctx context.Context) (billdb.Pin, error) {
 		}
 		want.Cells, newcomer.Cells = append(want.Cells, n.cell()), append(newcomer.Cells, witness.Heard{Status: n.status, Testimony: t})
 	}
-	newcomer.AtCutoff = b.AtCutoff
+	newcomer.AtCutoff, newcomer.AcceptLoss = b.AtCutoff, b.AcceptLoss
 	beginning, refusal := newcomer.Begin()
 	if refusal != nil {
 		if pin, err := query(ctx, b, b.db.Pinned); err != nil || len(pin.Cells) > 0 { // the cells may have told of its own other biller
@@ -114,7 +114,7 @@ func (b *biller) pinCells(ctx context.Context) (billdb.Pin, error) {
 		place, _ := b.db.Created()
 		return want, fmt.Errorf("the billing database %s is new, but %w", place, refusal)
 	}
-	want.IDPrefix, want.CloseAt = beginning.IDPrefix, newcomer.CloseAt(beginning)
+	want.IDPrefix, want.CloseAt = beginning.IDPrefix, beginning.CloseAt
 	if setback := beginning.Setback; setback != nil {
 		setback.NoticedAt = event.TimeOf(time.Now())
 		want.Setbacks = append(want.Setbacks, *setback)

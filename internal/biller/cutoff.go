@@ -2,7 +2,9 @@ package biller
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -11,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // The pin has each change of --close-at, and every biller goes by that. A change ends all passes, and the next ones read
@@ -28,8 +31,11 @@ func (b *biller) checkCutoffLevel(name string, t cell.Testimony) error {
 }
 
 // restoreCloseAt gives the database the changes that a cell shows it to have lost. It returns errRepinned if there are any.
-func (r *registrar) restoreCloseAt(ctx context.Context, pin billdb.Pin, own witness.Own, t cell.Testimony, starting bool) error {
-	lost := witness.Unknown(own, t, starting)
+func (r *registrar) restoreCloseAt(ctx context.Context, pin billdb.Pin, own witness.Own, t cell.Testimony) error {
+	lost, err := witness.Unknown(own, t)
+	if err != nil {
+		return err
+	}
 	if len(lost) == 0 {
 		return nil
 	}
@@ -60,7 +66,7 @@ func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 		if w.lastLead.Load() == nil {
 			continue
 		}
-		from, err := p.firstUnclosable(ctx)
+		from, level, err := p.firstUnclosable(ctx)
 		if err != nil {
 			if time.Since(warnedAt) > time.Minute {
 				warnedAt = time.Now()
@@ -69,7 +75,7 @@ func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 			continue
 		}
 		change := cell.CloseAtChange{From: from, Cutoff: p.AtCutoff}
-		p.followsCloseAt, err = query(ctx, p.biller, func(ctx context.Context) (bool, error) { return p.db.ChangeCloseAt(ctx, p.pin, change) })
+		p.followsCloseAt, err = query(ctx, p.biller, func(ctx context.Context) (bool, error) { return p.db.ChangeCloseAt(ctx, p.pin, change, level) })
 		if err != nil {
 			return err
 		}
@@ -78,40 +84,65 @@ func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 	return nil
 }
 
-// firstUnclosable returns the start of the first window that no biller can have closed under this database's ids, for any tenant,
-// even in a commit that has been lost. If it cannot tell now, it says why.
-func (b *biller) firstUnclosable(ctx context.Context) (event.Time, error) {
+// firstUnclosable returns the start of the first window that no biller can have closed under this database's ids, even in a commit
+// that has been lost, and the lowest of the cells' levels. If the change cannot be made now, it says why.
+func (b *biller) firstUnclosable(ctx context.Context) (from event.Time, level int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
-	closed, low := *b.reached.Load(), event.MaxTime
+	own, due, level := b.own(b.pin, *b.reached.Load()), event.MaxTime, cell.HighestLevel
+	var cutsKeptFrom event.Time
 	for slot, c := range b.pin.Cells {
 		if c.Dropped() {
 			continue
 		}
-		t, err := b.sources[slot].Witness(ctx, cell.WitnessRequest{})
+		s, err := b.askAboutChange(ctx, b.sources[slot], own)
 		if err != nil {
-			return low, fmt.Errorf("cell %q: %w", c.Name, err)
+			return from, level, fmt.Errorf("cell %q: %w", c.Name, err)
 		}
-		if twin := witness.RunningTwin(b.own(b.pin, closed).Database, t); twin != "" {
-			return low, fmt.Errorf("another database, the owner %s, bills cell %q under the same ids; stop its biller until this one has made the change", twin, c.Name)
-		}
-		w, err := b.sources[slot].Watermark(ctx)
-		if err != nil {
-			return low, fmt.Errorf("cell %q: %w", c.Name, err)
-		}
-		if closed.ByTenant { // no frontier is ahead of the cutoff
-			low = min(low, max(w.Watermark, w.Cutoff))
-		} else {
-			low = min(low, b.pin.CloseAt.Due(w.Watermark, w.Cutoff))
-		}
+		from, due, level, cutsKeptFrom = max(from, s.closed), min(due, s.due), min(level, s.level), max(cutsKeptFrom, s.cutsKeptFrom)
 	}
-	return low.Window(b.window), nil
+	if from = max(from, due.Window(b.window)); b.AtCutoff && from < cutsKeptFrom.Window(b.window) {
+		return from, level, fmt.Errorf("a cell no longer retains what it had at the cutoff of the windows before %v, which must wait for the watermark", cutsKeptFrom.Window(b.window))
+	}
+	return from, level, nil
+}
+
+// changeLimits is what one cell has to say of a change of --close-at.
+type changeLimits struct {
+	closed       event.Time // for some tenant, under the database's ids
+	due          event.Time // the windows before this can have closed for every tenant
+	cutsKeptFrom event.Time
+	level        int
+}
+
+func (b *biller) askAboutChange(ctx context.Context, s source, own witness.Own) (l changeLimits, err error) {
+	t, err := s.Witness(ctx, cell.WitnessRequest{})
+	if err != nil {
+		return l, err
+	}
+	if l.closed, err = witness.MayChangeFrom(own, t); err != nil {
+		return l, err
+	}
+	w, err := s.Watermark(ctx)
+	if err != nil {
+		return l, err
+	}
+	l.due, l.level = b.pin.CloseAt.Due(w.Watermark, w.Cutoff), t.Level
+	err = s.each(ctx, reader.StreamOptions{Follow: true, Bare: true}, func(oldest *reader.Page) error {
+		defer oldest.Release()
+		l.cutsKeptFrom = oldest.Cutoff
+		return io.EOF
+	})
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return l, err
 }
 
 // announceCloseAt logs the latest change, if it is new to this biller.
 func (b *biller) announceCloseAt(was billdb.Pin) {
 	switch last := b.pin.CloseAt.Last(event.MaxTime); {
-	case len(b.pin.CloseAt) <= len(was.CloseAt):
+	case last == was.CloseAt.Last(event.MaxTime):
 	case last.From == event.Unset:
 		b.Log.Info("windows close at the cutoff")
 	case last.Cutoff:

@@ -59,6 +59,9 @@ func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error
 		return ctx.Err()
 	}
 	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
+		if err := p.registrars[i].awaitMayRead(ctx); err != nil {
+			return err
+		}
 		p.tails[i].received()
 		if err := p.losses[i].note(ctx, page.Notices); err != nil {
 			return err

@@ -298,7 +298,9 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 				p.addToTails(batches)
 			})
 		},
-		WrittenOff: func(slot int, m cell.Manifest) (bool, error) { return p.writtenOff(ctx, slot, m) },
+		WrittenOff: func(slot int, m cell.Manifest, closedEarlier event.Time) (bool, error) {
+			return p.writtenOff(ctx, slot, m, closedEarlier)
+		},
 		RecordOf: func(slot int, closedThrough event.Time) (core.Record, error) {
 			return p.recordOf(ctx, slot, closedThrough)
 		},

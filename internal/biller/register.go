@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -16,8 +17,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// registerInterval is how often a cell hears from the biller, if no window closes.
-const registerInterval = 5 * time.Second
+// registerInterval is how often a cell hears from the biller, if no window closes. Otherwise it is at most every leastInterval.
+const registerInterval, leastInterval = 5 * time.Second, 50 * time.Millisecond
+
+// sharedFor is how long a database that shares its ids may read a cell after it has last compared itself with it. That is less
+// than the cell takes it to be running, so no other changes --close-at for the windows that it can have read.
+const sharedFor = 8 * time.Second
 
 // registrar tells one cell how far the database has come, and compares the two. It runs beside the passes, so that
 // a slow cell never delays a close.
@@ -26,6 +31,31 @@ type registrar struct {
 	source
 	position  chan cell.Cursor // the latest to register
 	witnessed chan struct{}    // closed once the cell has been compared and told, before which it must not be read
+	// readUntil is when the cell must have been compared again. It is nil if no other database has the same ids.
+	readUntil atomic.Pointer[time.Time]
+	level     int // the cell's, when it last answered
+}
+
+// mayRead reports whether what has come from the cell so far can be billed.
+func (r *registrar) mayRead() bool {
+	until := r.readUntil.Load()
+	return until == nil || time.Now().Before(*until)
+}
+
+// awaitMayRead waits for that.
+func (r *registrar) awaitMayRead(ctx context.Context) error {
+	for !r.mayRead() && clock.Sleep(ctx, leastInterval) {
+	}
+	return ctx.Err()
+}
+
+// noteCompared takes in a testimony that was asked for at some time, and that has left the database nothing to learn.
+func (r *registrar) noteCompared(own witness.Own, t cell.Testimony, askedAt time.Time) {
+	if r.level = t.Level; witness.IsShared(own, t) {
+		r.readUntil.Store(new(askedAt.Add(sharedFor)))
+	} else {
+		r.readUntil.Store(nil)
+	}
 }
 
 func (b *biller) newRegistrar(s source) *registrar {
@@ -52,38 +82,52 @@ func (b *biller) advertise(i int, cursor cell.Cursor) {
 // run tells of each close at once, and repeats itself to show that the biller runs.
 // It returns errRepinned if the database has gone back.
 func (r *registrar) run(ctx context.Context) error {
-	const leastInterval = 50 * time.Millisecond
 	if err := r.begin(ctx); err != nil {
 		return err
 	}
-	var cursor cell.Cursor
+	var cursor *cell.Cursor // nil until a pass has given one
 	select {
 	case <-ctx.Done():
-	case cursor = <-r.position:
+	case <-time.After(registerInterval):
+	case first := <-r.position:
+		cursor = &first
 	}
-	for ctx.Err() == nil {
-		own := r.own(r.pin, *r.reached.Load())
-		t, failure := r.register(ctx, own, cursor)
-		if failure != nil && ctx.Err() == nil {
-			r.Log.Warn("cannot register as a reader, so retention may not wait", "cell", r.Cell(), "error", failure)
-		}
-		// A standby is often behind the cell, so only the database can confirm a difference.
-		if v, err := witness.Compare(own, t, false); err != nil || v != (witness.Verdict{}) || len(witness.Unknown(own, t, false)) > 0 {
-			if err := r.compare(ctx, t, false); err != nil {
+	for warnedAt := (time.Time{}); ctx.Err() == nil; {
+		own, askedAt := r.own(r.pin, *r.reached.Load()), time.Now()
+		t, failure := testify(ctx, r.source, cell.WitnessRequest{Database: own.AtLevel(r.level)})
+		if failure == nil {
+			if err := r.review(ctx, own, t); err != nil {
 				return err
 			}
+			if r.noteCompared(own, t, askedAt); cursor != nil {
+				failure = r.register(ctx, own, t, *cursor)
+			}
 		}
-		for began := time.Now(); clock.Sleep(ctx, leastInterval) && time.Since(began) < registerInterval; {
-			if now := r.reached.Load(); failure == nil && (now.Whole != own.ClosedThrough || frontierOf(*now) != own.Frontier) {
+		if failure != nil && ctx.Err() == nil && time.Since(warnedAt) >= registerInterval {
+			warnedAt = time.Now()
+			r.Log.Warn("cannot register as a reader, so retention may not wait", "cell", r.Cell(), "error", failure)
+		}
+		for began := time.Now(); clock.Sleep(ctx, leastInterval) && time.Since(began) < registerInterval && r.mayRead(); {
+			if now := r.reached.Load(); failure == nil && (now.Whole != own.ClosedThrough || now.Frontier() != own.Frontier || cursor == nil && len(r.position) > 0) {
 				break
 			}
 		}
 		select {
-		case cursor = <-r.position:
+		case latest := <-r.position:
+			cursor = &latest
 		default:
 		}
 	}
 	return ctx.Err()
+}
+
+// review is compare for a biller that runs. A standby is often behind the cell, so only the database can confirm a difference.
+func (r *registrar) review(ctx context.Context, own witness.Own, t cell.Testimony) error {
+	v, refusal := witness.Compare(own, t, false)
+	if lost, err := witness.Unknown(own, t); refusal == nil && err == nil && v == (witness.Verdict{}) && len(lost) == 0 {
+		return nil
+	}
+	return r.compare(ctx, t, false)
 }
 
 // begin compares the database with the cell, and then tells the cell of it.
@@ -95,27 +139,29 @@ func (r *registrar) begin(ctx context.Context) error {
 	if err == nil {
 		err = r.compare(ctx, t, true)
 	}
-	if err == nil {
-		_, err = r.awaitTestimony(ctx, r.source, cell.WitnessRequest{Database: new(r.own(r.pin, *r.reached.Load()).Database)})
+	if err != nil {
+		return err
+	}
+	own, askedAt := r.own(r.pin, *r.reached.Load()), time.Now()
+	if t, err = r.awaitTestimony(ctx, r.source, cell.WitnessRequest{Database: own.AtLevel(t.Level)}); err == nil {
+		err = r.review(ctx, own, t) // until this request, the cell did not take it to be running
 	}
 	if err == nil {
+		r.noteCompared(own, t, askedAt)
 		close(r.witnessed)
 	}
 	return err
 }
 
 // register moves the position, and removes those that the database has left behind.
-func (r *registrar) register(ctx context.Context, own witness.Own, cursor cell.Cursor) (cell.Testimony, error) {
-	t, err := testify(ctx, r.source, cell.WitnessRequest{Database: &own.Database})
-	if err == nil {
-		err = r.RegisterClosed(ctx, cell.OwnedName(r.Name, r.owner), cursor, own.ClosedThrough)
-	}
+func (r *registrar) register(ctx context.Context, own witness.Own, t cell.Testimony, cursor cell.Cursor) error {
+	err := r.RegisterClosed(ctx, cell.OwnedName(r.Name, r.owner), cursor, own.ClosedThrough)
 	for _, owner := range witness.LeftBehind(r.Name, r.owner, t) {
 		if err == nil {
 			err = r.Unregister(ctx, cell.OwnedName(r.Name, owner))
 		}
 	}
-	return t, err
+	return err
 }
 
 // compare reads the database, and commits what a testimony shows of it.
@@ -132,7 +178,10 @@ func (r *registrar) compare(ctx context.Context, t cell.Testimony, starting bool
 			return refusal
 		}
 		if v == (witness.Verdict{}) {
-			return r.restoreCloseAt(ctx, pin, own, t, starting)
+			if err := r.restoreCloseAt(ctx, pin, own, t); err != nil || !starting {
+				return err
+			}
+			return r.checkStart(ctx, own, t)
 		}
 		pin, err = r.noteVerdict(ctx, pin, v)
 	}
@@ -140,6 +189,25 @@ func (r *registrar) compare(ctx context.Context, t cell.Testimony, starting bool
 		err = errRepinned
 	}
 	return err
+}
+
+// checkStart ends the comparison of a database that has learnt all that the cell knows of it.
+func (r *registrar) checkStart(ctx context.Context, own witness.Own, t cell.Testimony) error {
+	last, err := query(ctx, r.biller, func(ctx context.Context) (billdb.Window, error) { return r.db.LastWindow(ctx, event.MaxTime) })
+	if err != nil {
+		return err
+	}
+	first := event.Unset
+	if last.End == event.Unset { // later, --from has no effect
+		first = core.Ceiling(r.From, r.window)
+	}
+	if err := witness.CheckCuts(own, t, first, r.AcceptLoss); err != nil {
+		return fmt.Errorf("cell %q: %w", r.Cell(), err)
+	}
+	if !witness.HasNoHome(own, t) {
+		return nil
+	}
+	return r.ask(ctx, func(ctx context.Context) error { return r.db.SetHome(ctx, r.owner) })
 }
 
 // noteVerdict returns the pin in force, which lacks the verdict if another has come first.
@@ -161,14 +229,10 @@ func (r *registrar) noteVerdict(ctx context.Context, was billdb.Pin, v witness.V
 
 func randomText() string { return strings.ToLower(rand.Text()[:8]) }
 
-func frontierOf(closed billdb.Closed) event.Time { return max(closed.Whole, closed.Tenants.Through) }
-
-// own returns the database as a cell is told of it.
+// own returns the database as it is compared with a cell.
 func (b *biller) own(pin billdb.Pin, closed billdb.Closed) witness.Own {
-	own := witness.Own{Setbacks: pin.Setbacks, Window: pin.Window()}
-	own.Database = cell.Database{Owner: b.owner, ID: pin.Reader, IDPrefix: pin.IDPrefix, ClosedThrough: closed.Whole, Frontier: frontierOf(closed), CloseAt: pin.CloseAt}
+	own := witness.Own{Database: pin.Told(b.owner, closed), Setbacks: pin.Setbacks, Window: pin.Window(), Home: pin.Home}
 	for _, c := range pin.Cells {
-		own.Cells = append(own.Cells, cell.BilledCell{ID: c.ID, Name: c.Name, Until: c.Until})
 		if c.Lost {
 			own.Lost = append(own.Lost, c.ID)
 		}
@@ -197,9 +261,9 @@ func (b *biller) awaitTestimony(ctx context.Context, s source, request cell.Witn
 }
 
 // writtenOff is core.Config.WrittenOff.
-func (b *biller) writtenOff(ctx context.Context, slot int, m cell.Manifest) (bool, error) {
+func (b *biller) writtenOff(ctx context.Context, slot int, m cell.Manifest, closedEarlier event.Time) (bool, error) {
 	t, err := b.awaitTestimony(ctx, b.sources[slot], cell.WitnessRequest{Window: m.Start})
-	if err != nil || !witness.LacksBilled(t, m) {
+	if err != nil || closedEarlier >= t.BilledThrough || !witness.LacksBilled(t, m) {
 		return false, err
 	}
 	if m.End > b.AcceptLoss {

@@ -14,11 +14,14 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
+// errPastCuts says that a cursor is after the cuts of windows that have come to close at the cutoff. Release 0.6.0 stored such cursors.
+var errPastCuts = errors.New("the cursor is past a cut")
+
 // readSince reads cell i from a cursor that has no event with a time of since or later before it,
 // or else from its oldest event. A recovered cell refuses the latest cursors, so it tries earlier
 // and earlier ones. Each producer's order is the same in the new life, and the core skips what it has.
 func (b *biller) readSince(ctx context.Context, i int, since event.Time, options reader.StreamOptions, visit func(*reader.Page) error) error {
-	name := b.pin.Cells[i].Name
+	name, open := b.pin.Cells[i].Name, since
 	options.Bare, options.MaxDecoders = true, b.decoders()
 	options.Biller = cell.OwnedName(b.Name, b.owner)
 	for back := b.window; ; back *= 2 {
@@ -35,10 +38,16 @@ func (b *biller) readSince(ctx context.Context, i int, since event.Time, options
 		}
 		opened := false
 		err = b.sources[i].each(ctx, options, func(page *reader.Page) error {
+			if !opened && options.Follow && !options.From.IsZero() && b.pin.CloseAt.CutsIn(open, page.Cutoff.Window(b.window)) {
+				page.Release()
+				return errPastCuts
+			}
 			opened = true
 			return visit(page)
 		})
 		switch code := cell.CodeOf(err); {
+		case errors.Is(err, errPastCuts):
+			since = resume.From.Add(-back)
 		case code != cell.CursorDiverged && code != cell.CursorExpired:
 			return fmt.Errorf("reading cell %q: %w", name, err)
 		case opened || options.From.IsZero():

@@ -94,19 +94,20 @@ func (f *fleet) bill(t *testing.T, config Config, end event.Time, slots ...int) 
 	})
 }
 
+func copyDB(t *testing.T, from, to string) {
+	db := testkit.Must(sql.Open("sqlite", from))
+	defer db.Close()
+	for _, file := range testkit.Must(filepath.Glob(to + "*")) {
+		testkit.Check(t, os.Remove(file))
+	}
+	testkit.Must(db.Exec("VACUUM INTO $1", to))
+}
+
 // backUp returns a function that restores the database as it is now.
 func backUp(t *testing.T, config Config) (restore func()) {
-	copyDB := func(from, to string) {
-		db := testkit.Must(sql.Open("sqlite", from))
-		defer db.Close()
-		for _, file := range testkit.Must(filepath.Glob(to + "*")) {
-			testkit.Check(t, os.Remove(file))
-		}
-		testkit.Must(db.Exec("VACUUM INTO $1", to))
-	}
 	backup := tempDB(t).DB
-	copyDB(config.DB, backup)
-	return func() { copyDB(backup, config.DB) }
+	copyDB(t, config.DB, backup)
+	return func() { copyDB(t, backup, config.DB) }
 }
 
 func pinOf(t *testing.T, config Config) billdb.Pin {

@@ -66,7 +66,9 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	if dropped {
 		err = cmd.dropAgain(ctx, c, pin.Reader)
 	} else if slot := pin.Slot(m.Identity.Cell); slot >= 0 {
-		err = cmd.resumeAgain(ctx, c, pin.Reader, pin.Cells[slot].ResumedBy)
+		if err = cmd.tellOfDatabase(ctx, c, db, pin); err == nil {
+			err = cmd.resumeAgain(ctx, c, pin.Reader, pin.Cells[slot].ResumedBy)
+		}
 	}
 	if err != nil {
 		return err
@@ -86,6 +88,19 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	}
 	_, err = fmt.Fprintf(c.Out, "The cell knows %s. Hosts land the rest, and none twice.\n", known)
 	return err
+}
+
+// tellOfDatabase has the cell know again how far the database has come, and how its windows closed. It may be lost before its biller next runs.
+func (cmd *cellRecoverCmd) tellOfDatabase(ctx context.Context, c *console, db *billdb.DB, pin billdb.Pin) error {
+	owner, err := db.Owner(ctx, pin)
+	if err != nil {
+		return err
+	}
+	closed, err := db.Closed(ctx)
+	if err != nil {
+		return err
+	}
+	return cmd.call(ctx, c, http.MethodPost, "/v1/databases", cell.WitnessRequest{Database: new(pin.Told(owner, closed))}, nil)
 }
 
 // expectBills corrects the recovery by how far the biller has closed windows.
@@ -141,7 +156,8 @@ func partsOf(record billdb.Record) []cell.Bills {
 	if len(record.Digests) > 0 {
 		parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Digests: record.Digests})
 	}
-	parts[len(parts)-1].Before, parts[len(parts)-1].IncompleteFrom = record.Closed.Through, record.IncompleteFrom
+	last := &parts[len(parts)-1]
+	last.Before, last.IncompleteFrom, last.LateThrough = record.Closed.Through, record.IncompleteFrom, record.LateThrough
 	return parts
 }
 

@@ -98,8 +98,8 @@ type tallyCmd struct {
 	// NewDB, SecondDB and AcceptLoss have no gain to measure. The first two are never taken from a file, where they would hide a mistyped --db.
 	NewDB      bool       `name:"new-db" help:"Let a new database take the place of another, and bill its windows again under the same ids." typed:"" xor:"intent"`
 	SecondDB   bool       `name:"second-db" help:"Let a new database bill cells that another bills, or has dropped." typed:"" xor:"intent"`
-	IDPrefix   *string    `name:"id-prefix" help:"With --new-db, how the ids of the replaced database began. It is needed only if a recovery has made the cells forget that." placeholder:"PREFIX"`
-	AcceptLoss event.Time `help:"Close windows up to this time although a recovered cell lacks events that they were once billed with. Every later range lists that." placeholder:"TIME"`
+	IDPrefix   *string    `name:"id-prefix" help:"With --new-db or --from, how the ids began of the database that this one replaces or follows. It is needed only if the cells know several, or none." placeholder:"PREFIX"`
+	AcceptLoss event.Time `help:"Close windows up to this time although a recovered cell cannot give them as they were once billed. If it lacks billed events, every later range lists that." placeholder:"TIME"`
 	// CloseAt cutoff bills every tenant on time while hosts are away. The default is watermark because a row that is
 	// closed at the cutoff may be too high or too low until its adjustments follow. Turn it on when invoices cannot wait for
 	// every host. See journal/1440-closing-at-the-cutoff.md.
@@ -142,8 +142,8 @@ func (cmd *tallyCmd) checkFlags() error {
 	if cmd.CloseAt == "cutoff" && cmd.ByTenant {
 		return usagef("--close-at cutoff already closes every tenant's window while hosts are away; leave out --by-tenant")
 	}
-	if cmd.IDPrefix != nil && (!cmd.NewDB || !idPrefixForm.MatchString(*cmd.IDPrefix)) {
-		return usagef("--id-prefix needs --new-db, and the id_prefix of a page of bills, with its final '-'")
+	if cmd.IDPrefix != nil && (!cmd.NewDB && (cmd.From == event.Unset || cmd.SecondDB) || !idPrefixForm.MatchString(*cmd.IDPrefix)) {
+		return usagef("--id-prefix needs --new-db or --from, and the id_prefix of a page of bills, with its final '-'")
 	}
 	if cmd.History < 0 {
 		return usagef("--history must not be negative")

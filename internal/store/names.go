@@ -48,7 +48,7 @@ func (s *server) takeBills(w http.ResponseWriter, r *http.Request) (any, error) 
 		return nil, cell.Errorf(cell.Invalid, "%v", err)
 	}
 	bills := &wire.Bills{Names: names.Wire(), Before: int64(part.Before), LandedBefore: int64(part.LandedBefore), Earlier: part.Earlier, Except: part.Except}
-	bills.IncompleteFrom = int64(part.IncompleteFrom)
+	bills.IncompleteFrom, bills.LateThrough = int64(part.IncompleteFrom), int64(part.LateThrough)
 	for _, r := range part.Runs {
 		bills.Runs = append(bills.Runs, &wire.BilledRun{Run: r.Run, Host: r.Host, Epoch: uint32(r.Epoch), Since: int64(r.Since)})
 	}

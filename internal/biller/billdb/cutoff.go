@@ -25,12 +25,18 @@ func cutoffValues(w *core.Window) []any {
 }
 
 // ChangeCloseAt has the windows close in another way, from the first that is open for every tenant and does not start before
-// the given one. It reports false, and changes nothing, if the pin has changed.
-func (db *DB) ChangeCloseAt(ctx context.Context, was Pin, change cell.CloseAtChange) (bool, error) {
+// the given one. That takes back any change of those windows. If a cell is at too low a level for that, it follows such a change instead.
+// It reports false, and changes nothing, if the pin has changed.
+func (db *DB) ChangeCloseAt(ctx context.Context, was Pin, change cell.CloseAtChange, lowestLevel int) (bool, error) {
 	return db.addCloseAt(ctx, was, func(reach Reach) []cell.CloseAtChange {
-		change.From = max(change.From, reach.Settled)
-		if n := len(was.CloseAt); n > 0 {
-			change.From = max(change.From, was.CloseAt[n-1].From.Add(was.Window()))
+		last := was.CloseAt.Last(event.MaxTime)
+		change.From, change.Round = max(change.From, reach.Settled), last.Round
+		switch {
+		case len(was.CloseAt) == 0 || change.From > last.From:
+		case lowestLevel >= cell.FourthLevel:
+			change.Round++
+		default:
+			change.From = last.From.Add(was.Window())
 		}
 		return []cell.CloseAtChange{change}
 	})
@@ -99,6 +105,32 @@ func (db *DB) countLate(ctx context.Context, billed []core.Billed, windows []Win
 
 // IsComplete reports whether the window was closed with all the events up to its end.
 func (w *Window) IsComplete() bool { return w.CompleteThrough >= w.End }
+
+// lateThrough returns cell.Bills.LateThrough, given the rest of the record. It speaks for any database at the cutoff, so it vouches only for
+// the windows that this one has closed in that way since its last change. It is Unset if the cell has been recovered before.
+func (db *DB) lateThrough(ctx context.Context, pin Pin, slot int, r *Record) (event.Time, error) {
+	if r.Level < cell.FourthLevel {
+		return event.Unset, nil
+	}
+	var recoveries int
+	if err := db.sql.QueryRowContext(ctx, "SELECT count(*) FROM cell_recoveries WHERE slot = $1", int64(slot)).Scan(&recoveries); err != nil || recoveries > 0 {
+		return event.Unset, err
+	}
+	change := pin.CloseAt.Last(r.Closed.Through - 1)
+	if !change.Cutoff || r.IncompleteFrom != event.Unset {
+		return r.Closed.Through + 1, nil
+	}
+	through := max(change.From, r.From)
+	for w, err := range db.windowsWhere(ctx, through, event.Unset, " AND late <> ''") {
+		if err != nil {
+			return event.Unset, err
+		}
+		if w.late[slot].Earlier(w.Start).Events > 0 {
+			through = w.End
+		}
+	}
+	return through, nil
+}
 
 // RecordOf is that of core.Config.
 func (db *DB) RecordOf(ctx context.Context, slot int, closedThrough event.Time) (core.Record, error) {

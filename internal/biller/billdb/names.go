@@ -213,6 +213,8 @@ type Record struct {
 	Digests map[event.Time]event.Digest
 	// IncompleteFrom is the last window's CompleteThrough, if that is before its end.
 	IncompleteFrom event.Time
+	// LateThrough is as in cell.Bills.
+	LateThrough event.Time
 	// Level is the highest that the cell had shown when a window was closed.
 	Level int
 }
@@ -271,6 +273,9 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 		if last.CompleteThrough < last.End {
 			record.IncompleteFrom = last.CompleteThrough
 		}
+	}
+	if record.LateThrough, err = db.lateThrough(ctx, pin, slot, &record); err != nil {
+		return record, err
 	}
 	again, err := db.Closed(ctx)
 	if err == nil && (again.Whole != closed.Whole || !again.Tenants.Equal(closed.Tenants)) {

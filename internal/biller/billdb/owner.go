@@ -5,6 +5,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 )
 
 // Owner names this database to the cells, so that its position there is its own even if another database has the
@@ -23,3 +26,20 @@ func (db *DB) Owner(ctx context.Context, pin Pin) (string, error) {
 	sum := sha256.Sum256([]byte(pin.Reader + " " + place))
 	return strings.TrimSuffix(fmt.Sprintf("db-%x.%s", sum[:4], pin.Branch), "."), nil
 }
+
+// SetHome sets Pin.Home.
+func (db *DB) SetHome(ctx context.Context, owner string) error {
+	return db.amendPin(ctx, func(pin *Pin) { pin.Home = owner })
+}
+
+// Told returns the database as a cell is told of it.
+func (p *Pin) Told(owner string, closed Closed) cell.Database {
+	d := cell.Database{Owner: owner, ID: p.Reader, IDPrefix: p.IDPrefix, ClosedThrough: closed.Whole, Frontier: closed.Frontier(), CloseAt: p.CloseAt}
+	for _, c := range p.Cells {
+		d.Cells = append(d.Cells, cell.BilledCell{ID: c.ID, Name: c.Name, Until: c.Until})
+	}
+	return d
+}
+
+// Frontier is the end of the last window that is closed for any tenant.
+func (c Closed) Frontier() event.Time { return max(c.Whole, c.Tenants.Through) }

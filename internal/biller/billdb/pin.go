@@ -31,7 +31,9 @@ type Pin struct {
 	// IDPrefix begins the id of each row in the stream.
 	IDPrefix string `json:"id_prefix,omitzero"`
 	// Branch is random text that changes each time that the database is found to have gone back. See Owner.
-	Branch   string          `json:"branch,omitzero"`
+	Branch string `json:"branch,omitzero"`
+	// Home is an Owner that the database has had. A copy or a database that has moved is in another place.
+	Home     string          `json:"home,omitzero"`
 	Setbacks []bills.Setback `json:"setbacks,omitzero"`
 	// CloseAt has each change of `tally --close-at`.
 	CloseAt fold.CloseAt `json:"close_at,omitempty"`

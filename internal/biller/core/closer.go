@@ -98,8 +98,8 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 		c.tallies[i].Add(s.Tallies[i])
 		c.countLate(i, &s.cells[i], start)
 		err := c.check(s, i, start)
-		if err == nil {
-			err = c.checkWrittenOff(i, s.cells[i].manifest)
+		if m := s.cells[i].manifest; err == nil && m.End > c.saved.closed().Through {
+			err = c.checkWrittenOff(i, m, event.Unset)
 		}
 		if err != nil {
 			return outcome, fmt.Errorf("window %v stays open: %w", start, err)
@@ -272,6 +272,8 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 	switch {
 	case end <= oldest:
 		err = fmt.Errorf("cell %q no longer retains it", name)
+	case from.cutMissed && start >= c.saved.ClosedThrough:
+		err, oldest = fmt.Errorf("cell %q no longer retains what it had of it at the cutoff", name), from.opening.Cutoff
 	case s.End == end && read != manifest:
 		err = fmt.Errorf("read %d events (%d moved, digest %v) from cell %q, whose manifest has %d (%d moved, digest %v)",
 			read.Events, read.Moved, read.Digest, name, manifest.Events, manifest.Moved, manifest.Digest)
@@ -287,11 +289,12 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 }
 
 // checkWrittenOff lists the events that a recovery did not land again because they were billed, if this database lacks them.
-func (c *Closer) checkWrittenOff(i int, m cell.Manifest) error {
-	if c.WrittenOff == nil || !m.Resealed || len(m.Losses)+len(m.Drops) == 0 || m.Start < c.From || m.End <= c.saved.closed().Through {
+// The time is as for Config.WrittenOff.
+func (c *Closer) checkWrittenOff(i int, m cell.Manifest, closedEarlier event.Time) error {
+	if c.WrittenOff == nil || !m.Resealed || len(m.Losses)+len(m.Drops) == 0 || m.Start < c.From {
 		return nil
 	}
-	lacks, err := c.WrittenOff(i, m)
+	lacks, err := c.WrittenOff(i, m, closedEarlier)
 	if lacks {
 		c.carry(billing.Unresolved{For: m.Start, Reason: billing.Resealed, Cell: c.Names[i], Detail: WrittenOff})
 	}

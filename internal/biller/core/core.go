@@ -36,9 +36,10 @@ type Config struct {
 	ByTenant bool
 	// Billed returns the committed windows that start in [from, to).
 	Billed func(from, to event.Time) ([]Billed, error)
-	// WrittenOff, if set, is asked about a window that a recovered cell has sealed again with a loss, before it closes.
-	// It reports whether the cell lacks events that another state of this database had billed. An error keeps the window open.
-	WrittenOff func(slot int, m cell.Manifest) (bool, error)
+	// WrittenOff, if set, is asked about a window that a recovered cell has sealed again with a loss, before it closes or is proven.
+	// It reports whether the cell lacks events that another state of this database had billed. An error keeps the closing window open.
+	// For a proof, closedEarlier is how far this state had closed windows when the cell was recovered.
+	WrittenOff func(slot int, m cell.Manifest, closedEarlier event.Time) (bool, error)
 	// RecordOf is called for a cell that has been recovered since the checkpoint, if the last windows closed at the cutoff.
 	RecordOf func(slot int, closedThrough event.Time) (Record, error)
 	// OnFolded, if set, is given the batches of each fold. They are valid for as long as their pages are.

@@ -132,8 +132,17 @@ func (c *Closer) checkProven(w *Window, slot int, billed map[event.Time]event.Ta
 			sealed[start] = event.Tally{} // an empty window has no manifest
 		}
 	}
+	closedEarlier := event.Unset
+	for _, closed := range w.source.recovered[slot] {
+		closedEarlier = max(closedEarlier, closed.Through)
+	}
 	for _, m := range from.earlier {
-		sealed[m.Start] = m.Tally
+		if sealed[m.Start] = m.Tally; billed[m.Start] != m.Tally || w.End <= c.saved.ClosedThrough {
+			continue
+		}
+		if err := c.checkWrittenOff(slot, m, closedEarlier); err != nil {
+			return err
+		}
 	}
 	for _, start := range slices.Sorted(maps.Keys(sealed)) {
 		read, manifest := billed[start], sealed[start]

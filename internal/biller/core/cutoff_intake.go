@@ -46,6 +46,7 @@ type cutSlice struct {
 	// unproven windows instead, as far as they have been read.
 	earlier []cell.Manifest
 	// These are set if the slice ends a window that closes at the cutoff.
+	cutMissed bool // the stream began after the cut
 	passed    []cell.Passed
 	cellsLate *event.Tally // what the cell counts of earlier windows, unless those are due otherwise here
 }
@@ -110,14 +111,6 @@ func (in *Intake) noteCutoff(f *feed, page *reader.Page) {
 			in.first = min(in.first, cut.CompleteThrough) // as if a page had ended at the cut
 		}
 	}
-}
-
-// timeShown returns the highest time that a position has shown, beside its events. A restart must read again the cuts beyond it.
-func (in *Intake) timeShown(watermark, cutoff event.Time) event.Time {
-	if in.config.CloseAt.CutsIn(watermark, cutoff) {
-		return cutoff
-	}
-	return watermark
 }
 
 // noteLate files the events that a fold has put off. Those that are due before the next slice were billed before a restart.
@@ -194,15 +187,14 @@ func (in *Intake) takeCut(f *feed, start, proven event.Time, c *sealedCell) (com
 	end := start.Add(window)
 	cut, listed := f.cuts[start]
 	delete(f.cuts, start)
-	missed := !listed && f.opening.Cutoff >= end // the stream began after the cut, and so before any of the window's events
-	switch {
-	case missed:
+	switch c.cutMissed = !listed && f.opening.Cutoff >= end; {
+	case c.cutMissed: // the Closer refuses the window, unless it is left out or closed
 		cut.CompleteThrough = min(f.opening.Watermark, end)
 	case !listed:
 		cut.CompleteThrough = end
 	}
 	afterRecovery := slices.ContainsFunc(in.recovered[f.slot], func(closed billing.Progress) bool { return closed.Through >= start })
-	if !missed && !afterRecovery && proven > change.From {
+	if !c.cutMissed && !afterRecovery && proven > change.From {
 		c.cellsLate = &cut.Late
 	}
 	if c.passed = cut.Passed; cut.CompleteThrough < end {

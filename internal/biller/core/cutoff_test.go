@@ -120,8 +120,12 @@ func (x *cutTrial) finish() *memdb.Biller {
 // changeCloseAt does what billdb.DB.ChangeCloseAt does.
 func (x *cutTrial) changeCloseAt() {
 	last := x.config.CloseAt.Last(event.MaxTime)
-	from := max(x.db.ClosedThrough, last.From.Add(x.Window)).Add(time.Duration(x.r.IntN(3)/2) * x.Window)
-	x.config.CloseAt, x.changed = append(x.config.CloseAt, cell.CloseAtChange{From: from, Cutoff: !last.Cutoff}), x.changed+1
+	from := x.db.ClosedThrough.Add(time.Duration(x.r.IntN(3)/2) * x.Window)
+	change := cell.CloseAtChange{From: from, Cutoff: !last.Cutoff, Round: last.Round}
+	if from <= last.From {
+		change.Round++
+	}
+	x.config.CloseAt, x.changed = cell.MergeCloseAt(x.config.CloseAt, []cell.CloseAtChange{change}), x.changed+1
 	if x.db.Checkpoints[len(x.db.Checkpoints)-1].AsOf > from {
 		x.db.Rewind()
 	}
@@ -200,7 +204,7 @@ func (x *cutTrial) manifestOf(start event.Time) (sum event.Tally) {
 }
 
 // checkPassed wants each event that a window lacks to be of a host that it names, and from its complete_through on. It wants every
-// named host to have such an event. A window that was cut before a change of --close-at put it under the cutoff may name none.
+// named host to have such an event.
 func (x *cutTrial) checkPassed(whole, due billingtest.History) {
 	for _, w := range x.db.Windows {
 		lacking := map[core.Passed]bool{}
@@ -214,7 +218,7 @@ func (x *cutTrial) checkPassed(whole, due billingtest.History) {
 					x.Fatalf("window %v is complete through %v, and lacks an event at %v", w.Start, w.CompleteThrough, e.Time)
 				case at >= 0 && w.Passed[at].Bound <= e.Time && w.Passed[at].LandedSeq <= event.Seq(i):
 					lacking[w.Passed[at]] = true
-				case x.config.CloseAt.Last(w.Start).From == event.Unset:
+				default:
 					x.Fatalf("window %v lacks event %d of %v, and passes %v", w.Start, i+1, j.Producer, w.Passed)
 				}
 			}
@@ -243,6 +247,9 @@ func TestBillsAtTheCutoffAreThoseOfTheNaiveRules(t *testing.T) {
 					x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))
 					x.config.ShortestSlice = x.config.LongestSlice / []time.Duration{1, 12, 300}[seed%3]
 					x.config.MaxDormant *= x.r.IntN(2)
+					if x.changes && seed%2 == 0 {
+						x.config.CloseAt = nil
+					}
 					b := x.finish()
 					x.History = whole.AsDue(x.cut, x.config.CloseAt)
 					x.check(t.Name())

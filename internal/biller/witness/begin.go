@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 )
 
 // Intent is what an operator has said of a database, in case it is new.
@@ -34,9 +36,11 @@ type Newcomer struct {
 	Cells  []Heard
 	// AtCutoff is its --close-at.
 	AtCutoff bool
+	// AcceptLoss is its --accept-loss.
+	AcceptLoss event.Time
 	// FreshPrefix is a random id prefix, in case it needs one.
 	FreshPrefix string
-	// SaidPrefix is its --id-prefix, or nil. It is that of the database which it replaces.
+	// SaidPrefix is its --id-prefix, or nil. It is that of the database which it replaces or follows.
 	SaidPrefix *string
 }
 
@@ -46,14 +50,15 @@ type Beginning struct {
 	Setback  *bills.Setback // without NoticedAt
 	// Gone are the cells of the database that it replaces, whose usage it will lack.
 	Gone []cell.BilledCell
-
-	sharesIDs *cell.Database // the other database whose rows it has, if any
+	// CloseAt is the changes of --close-at that it begins with.
+	CloseAt []cell.CloseAtChange
 }
 
 // Begin refuses a new database that would bill another's windows again, unless that is meant.
 //
 // Ids follow the cells. A database of the same cells as another has the same rows, and so takes the same prefix.
-// One of other cells, or a second one with another --close-at, gets a prefix of its own.
+// One of other cells, or a second one with another --close-at, gets a prefix of its own. One that replaces or follows another
+// goes by that one's changes of --close-at, whatever its ids, since they say which late events that one has billed.
 func (n *Newcomer) Begin() (Beginning, error) {
 	others := n.others()
 	if n.Intent == First {
@@ -61,30 +66,104 @@ func (n *Newcomer) Begin() (Beginning, error) {
 			return Beginning{}, err
 		}
 	}
-	if len(others) == 0 {
-		return n.beginAlone()
-	}
-	other := slices.MinFunc(joined(others), func(a, b cell.Database) int {
-		return cmp.Or(cmp.Compare(len(n.lacks(a)), len(n.lacks(b))), cmp.Compare(n.adds(a), n.adds(b)),
-			cmp.Compare(n.closesOtherwise(a), n.closesOtherwise(b)), cmp.Compare(b.Frontier, a.Frontier))
-	})
-	b, lacks := Beginning{IDPrefix: other.IDPrefix, sharesIDs: &other}, n.lacks(other)
 	switch {
-	case n.Intent == Second && len(lacks)+n.adds(other)+n.closesOtherwise(other) > 0, n.Intent == First && len(lacks) > 0:
-		return Beginning{IDPrefix: n.freshPrefix()}, nil
-	case n.Intent != Replace:
-		return b, nil
-	case n.SaidPrefix != nil && *n.SaidPrefix != b.IDPrefix:
-		return b, fmt.Errorf("the ids of the one that it replaces begin with %q: leave out --id-prefix", b.IDPrefix)
+	case len(others) == 0:
+		return n.beginAlone()
+	case n.Intent == Second:
+		return n.beginBeside(joined(others)), nil
+	}
+	other, err := n.predecessor(joined(others))
+	if err != nil {
+		return Beginning{}, err
+	}
+	b, lacks := Beginning{IDPrefix: other.IDPrefix, CloseAt: other.CloseAt}, n.lacks(other)
+	switch {
+	case n.Intent == First && len(lacks) > 0 && other.ClosedThrough == event.Unset:
+		return n.apart(n.freshPrefix()), nil
+	case n.Intent == First && len(lacks) > 0:
+		b.IDPrefix = n.freshPrefix()
 	case len(lacks) > 0:
 		return b, fmt.Errorf("the one that it replaces bills cell %q too: give that cell's --store, with --lost-cell %[1]s if it is destroyed. "+
 			"To bill these cells apart, under other ids, start once with --second-db", lacks[0])
+	case n.Intent == Replace:
+		if other.Frontier != event.Unset {
+			b.Setback = &bills.Setback{Through: other.Frontier, HeardAt: other.HeardAt}
+		}
+		b.Gone = slices.DeleteFunc(slices.Clone(other.Cells), func(c cell.BilledCell) bool { return n.has(c.ID) })
 	}
-	if other.Frontier != event.Unset {
-		b.Setback = &bills.Setback{Through: other.Frontier, HeardAt: other.HeardAt}
+	return b, n.checkCuts(b.CloseAt)
+}
+
+// predecessor returns the database that the newcomer replaces or follows. It goes by --id-prefix, and otherwise by the cells, and never guesses.
+func (n *Newcomer) predecessor(all []cell.Database) (cell.Database, error) {
+	fits := slices.Clone(all)
+	if n.SaidPrefix != nil {
+		if fits = slices.DeleteFunc(fits, func(d cell.Database) bool { return d.IDPrefix != *n.SaidPrefix }); len(fits) == 0 {
+			return cell.Database{}, fmt.Errorf("the cells know no database whose ids begin with %q, and know %s: give one of those as --id-prefix", *n.SaidPrefix, describe(all))
+		}
 	}
-	b.Gone = slices.DeleteFunc(slices.Clone(other.Cells), func(c cell.BilledCell) bool { return n.has(c.ID) })
-	return b, nil
+	endsElsewhere := func(d cell.Database) int {
+		return rank(n.Intent == First && d.ClosedThrough != n.From)
+	}
+	byFit := func(a, b cell.Database) int {
+		return cmp.Or(cmp.Compare(endsElsewhere(a), endsElsewhere(b)), cmp.Compare(len(n.lacks(a)), len(n.lacks(b))), cmp.Compare(n.adds(a), n.adds(b)))
+	}
+	best := slices.MinFunc(fits, func(a, b cell.Database) int { return cmp.Or(byFit(a, b), cmp.Compare(b.Frontier, a.Frontier)) })
+	rivals := slices.DeleteFunc(slices.Clone(fits), func(d cell.Database) bool {
+		return byFit(d, best) > 0 || d.Frontier == event.Unset || !shareCells(d, best)
+	})
+	if slices.ContainsFunc(rivals, func(d cell.Database) bool { return d.IDPrefix != best.IDPrefix }) {
+		return best, fmt.Errorf("the cells know several that it could take over from, %s: give --id-prefix, with the id_prefix of a page of that one's bills", describe(rivals))
+	}
+	lastCut := func(d cell.Database) bool { return fold.CloseAt(d.CloseAt).Last(n.From - 1).Cutoff }
+	for _, d := range all {
+		if n.Intent == First && d.ClosedThrough == n.From && n.From != event.Unset && !shareCells(d, best) && lastCut(d) != lastCut(best) {
+			return best, fmt.Errorf("it follows two whose last windows closed in different ways, %s, so late usage could be billed twice or never: "+
+				"give both the same --close-at for a window first", describe([]cell.Database{best, d}))
+		}
+	}
+	return best, nil
+}
+
+func describe(all []cell.Database) string {
+	var texts []string
+	for _, d := range all {
+		texts = append(texts, fmt.Sprintf("%q (the owner %s, closed through %v)", d.IDPrefix, d.Owner, d.ClosedThrough))
+	}
+	return strings.Join(texts, " and ")
+}
+
+// rank orders what is false first.
+func rank(later bool) int {
+	if later {
+		return 1
+	}
+	return 0
+}
+
+// shareCells reports whether two databases bill a cell in common. One with no list may bill any.
+func shareCells(a, b cell.Database) bool {
+	return len(a.Cells) == 0 || len(b.Cells) == 0 || slices.ContainsFunc(a.Cells, func(c cell.BilledCell) bool { return b.Slot(c.ID) >= 0 })
+}
+
+// beginBeside is Begin for a second database. It takes the ids of another only if it will have that one's rows.
+func (n *Newcomer) beginBeside(all []cell.Database) Beginning {
+	alike := slices.DeleteFunc(all, func(d cell.Database) bool {
+		return len(n.lacks(d))+n.adds(d) > 0 || fold.CloseAt(d.CloseAt).Last(event.MaxTime).Cutoff != n.AtCutoff || n.checkCuts(d.CloseAt) != nil
+	})
+	if len(alike) == 0 {
+		return n.apart(n.freshPrefix())
+	}
+	twin := slices.MaxFunc(alike, func(a, b cell.Database) int { return cmp.Compare(a.Frontier, b.Frontier) })
+	return Beginning{IDPrefix: twin.IDPrefix, CloseAt: twin.CloseAt}
+}
+
+// apart returns the beginning of a database that owes nothing to another.
+func (n *Newcomer) apart(prefix string) Beginning {
+	if n.AtCutoff {
+		return Beginning{IDPrefix: prefix, CloseAt: []cell.CloseAtChange{{From: event.Unset, Cutoff: true}}}
+	}
+	return Beginning{IDPrefix: prefix}
 }
 
 // beginAlone is Begin for cells that know of no database. A recovery may have forgotten the one that is being replaced.
@@ -92,12 +171,13 @@ func (n *Newcomer) beginAlone() (Beginning, error) {
 	own, recovered := n.ownPrefix(), slices.IndexFunc(n.Cells, func(c Heard) bool { return max(c.Published, c.BilledThrough) != event.Unset })
 	switch {
 	case n.SaidPrefix != nil:
-		return Beginning{IDPrefix: *n.SaidPrefix}, nil
+		b := n.apart(*n.SaidPrefix)
+		return b, n.checkCuts(b.CloseAt)
 	case n.Intent == Replace && own != "" && recovered >= 0:
 		return Beginning{}, fmt.Errorf("cell %s was recovered, and does not know how the ids of the one that it replaces began: "+
 			"give --id-prefix, with the id_prefix of a page of those bills, or with any if nobody has read them", n.Cells[recovered].Status.Cell)
 	}
-	return Beginning{IDPrefix: own}, nil
+	return n.apart(own), nil
 }
 
 // others returns the databases that bill any of the cells, once for each cell that knows them.
@@ -118,7 +198,7 @@ func joined(owners []cell.Database) (all []cell.Database) {
 	latestFirst := func(a, b cell.Database) int { return cmp.Compare(b.HeardAt, a.HeardAt) }
 	for _, d := range slices.SortedStableFunc(slices.Values(owners), latestFirst) {
 		at := slices.IndexFunc(all, func(later cell.Database) bool {
-			return isKin(later, d) || d.IDPrefix != "" && d.IDPrefix == later.IDPrefix
+			return isKin(later, d) || d.IDPrefix == later.IDPrefix && (d.IDPrefix != "" || len(d.Cells)*len(later.Cells) > 0 && shareCells(d, later))
 		})
 		if at < 0 {
 			all = append(all, d)
@@ -126,6 +206,7 @@ func joined(owners []cell.Database) (all []cell.Database) {
 		}
 		later := &all[at]
 		later.Frontier, later.CloseAt = max(later.Frontier, d.Frontier), cell.MergeCloseAt(later.CloseAt, d.CloseAt)
+		later.ClosedThrough = max(later.ClosedThrough, d.ClosedThrough)
 		later.IDPrefix = cmp.Or(later.IDPrefix, d.IDPrefix) // a mere position has none
 		for _, c := range d.Cells {
 			if later.Slot(c.ID) < 0 {

@@ -1,57 +1,67 @@
 package witness
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 )
 
 // Rows depend on how their windows close. So a database tells the cells of each change of --close-at before it reads from
-// them again, and one that has gone back or been replaced takes those changes from the cells.
+// them again, and every other that has its ids takes those changes from the cells.
 
-// isTwin reports whether another database gives its rows the same ids, as one that replaces it or bills beside it does.
-func isTwin(a, b cell.Database) bool {
-	return a.IDPrefix != "" && a.IDPrefix == b.IDPrefix && !isKin(a, b)
+// sharesIDs reports whether two databases of one cell give their rows the same ids. They are one, or copies, or *twins*:
+// one has replaced the other, follows it or bills beside it.
+func sharesIDs(a, b cell.Database) bool { return a.IDPrefix == b.IDPrefix || isKin(a, b) }
+
+// isElsewhere reports whether d is a twin of the database or a copy of it.
+func (o *Own) isElsewhere(d cell.Database) bool {
+	return sharesIDs(d, o.Database) && !SamePlace(d.Owner, o.Owner)
 }
 
-// RunningTwin returns the owner of a database that could give other rows under the same ids, if own changed its --close-at now.
-func RunningTwin(own cell.Database, t cell.Testimony) (owner string) {
-	if at := slices.IndexFunc(t.Databases, func(d cell.Database) bool { return d.Running && isTwin(d, own) }); at >= 0 {
-		return t.Databases[at].Owner
+// IsShared reports whether another database could change how this one's windows close, once the cell has not heard this one for a while.
+func IsShared(own Own, t cell.Testimony) bool {
+	return slices.ContainsFunc(t.Databases, own.isElsewhere)
+}
+
+// MayChangeFrom returns the time before which windows have closed under the database's ids, as far as a cell knows.
+// It fails if the database may not change its --close-at now.
+func MayChangeFrom(own Own, t cell.Testimony) (from event.Time, err error) {
+	if home, held := positionAt(t, own.Home); held && !SamePlace(own.Home, own.Owner) {
+		return from, fmt.Errorf("this database was copied or moved, and the original has the same ids. To try the flag, start a new database with --second-db. "+
+			"If the original is gone, remove it with `DELETE /v1/readers/%s`", home)
 	}
-	return ""
-}
-
-// Unknown returns the changes of --close-at that a database has lost, or that its twin has made, and that bear on its open windows.
-// The arguments are those of Compare.
-func Unknown(own Own, t cell.Testimony, starting bool) (lost []cell.CloseAtChange) {
-	isNewHere := !slices.ContainsFunc(t.Databases, func(d cell.Database) bool { return d.Owner == own.Owner })
 	for _, d := range t.Databases {
-		if d.Owner == own.Owner || isTwin(d, own.Database) || starting && isKin(d, own.Database) && (isNewHere || !d.Running) {
-			lost = cell.MergeCloseAt(lost, d.CloseAt)
+		if d.Running && own.isElsewhere(d) {
+			return from, fmt.Errorf("another database, the owner %s, bills it under the same ids; stop its biller until this one has made the change", d.Owner)
+		}
+		if sharesIDs(d, own.Database) && !own.isCopy(d, t) {
+			from = max(from, d.Frontier)
 		}
 	}
-	return slices.DeleteFunc(lost, func(change cell.CloseAtChange) bool {
-		return change.From < own.Frontier || slices.ContainsFunc(own.CloseAt, func(known cell.CloseAtChange) bool { return known.From == change.From })
-	})
+	return from, nil
 }
 
-// CloseAt returns the changes of --close-at that a new database begins with. One that has another's ids must have its rows.
-func (n *Newcomer) CloseAt(b Beginning) []cell.CloseAtChange {
-	switch {
-	case b.sharesIDs != nil:
-		return b.sharesIDs.CloseAt
-	case n.AtCutoff:
-		return []cell.CloseAtChange{{From: event.Unset, Cutoff: true}}
+// Unknown returns the changes of --close-at that a database has lost, or that another with its ids has made, and that bear on its open windows.
+// It fails if it has closed windows against the change of a twin that is running.
+func Unknown(own Own, t cell.Testimony) (lost []cell.CloseAtChange, err error) {
+	for _, d := range t.Databases {
+		if !sharesIDs(d, own.Database) || own.isCopy(d, t) {
+			continue
+		}
+		all := cell.MergeCloseAt(own.CloseAt, d.CloseAt)
+		for _, change := range all {
+			switch {
+			case slices.Contains(own.CloseAt, change):
+			case change.From >= own.Frontier:
+				lost = cell.MergeCloseAt(lost, []cell.CloseAtChange{change})
+			case d.Running && !isKin(d, own.Database) && d.IDPrefix != "" && fold.CloseAt(own.CloseAt).Last(change.From).Cutoff != change.Cutoff:
+				return nil, fmt.Errorf("another database, the owner %s, has the same ids and closes the windows from %v in another way than this one has, "+
+					"so their rows may differ: stop one of them for good, or replace this one with --new-db", d.Owner, change.From)
+			}
+		}
 	}
-	return nil
-}
-
-// closesOtherwise is 1 if a database's latest --close-at is not the newcomer's, and otherwise 0.
-func (n *Newcomer) closesOtherwise(d cell.Database) int {
-	if atCutoff := len(d.CloseAt) > 0 && d.CloseAt[len(d.CloseAt)-1].Cutoff; atCutoff != n.AtCutoff {
-		return 1
-	}
-	return 0
+	return lost, nil
 }

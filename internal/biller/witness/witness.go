@@ -25,6 +25,34 @@ type Own struct {
 	Setbacks []bills.Setback
 	Window   time.Duration
 	Lost     []uint64 // those of Cells that were not dropped, but given up
+	Home     string   // as in billdb.Pin
+}
+
+// isCopy reports whether d is of a copy of the database, and not of what the database itself once was in another place. The database
+// has then never given up its position here, and has run beside the copy or since, unless an operator has removed the copy's position.
+func (o *Own) isCopy(d cell.Database, t cell.Testimony) bool {
+	if _, stayed := positionAt(t, o.Owner); !stayed || !isKin(d, o.Database) || SamePlace(d.Owner, o.Owner) || SamePlace(d.Owner, o.Home) {
+		return false
+	}
+	_, held := positionAt(t, d.Owner)
+	return d.Running || !held || slices.ContainsFunc(t.Databases, func(here cell.Database) bool { return SamePlace(here.Owner, o.Owner) && here.HeardAt > d.HeardAt })
+}
+
+// HasNoHome reports whether the database should take its place for its home. It has none yet, or an operator has removed that one's position.
+func HasNoHome(own Own, t cell.Testimony) bool {
+	_, held := positionAt(t, own.Home)
+	known := slices.ContainsFunc(t.Databases, func(d cell.Database) bool { return SamePlace(d.Owner, own.Home) })
+	return own.Home == "" || !SamePlace(own.Home, own.Owner) && known && !held
+}
+
+// positionAt returns the name of a position that has the same place as an owner.
+func positionAt(t cell.Testimony, owner string) (name string, held bool) {
+	for _, r := range t.Readers {
+		if owner != "" && SamePlace(r.Owner, owner) {
+			return r.Name, true
+		}
+	}
+	return "", false
 }
 
 // lacks reports whether another owner has closed windows that the database has not, and has yet to record that.
@@ -50,14 +78,20 @@ type ForgottenError struct {
 	cell.BilledCell
 	// Resumed says that the database has it as dropped. Release 0.5 could undo a drop.
 	Resumed bool
+	// Elsewhere names the position of the database in another place that has billed the cell, if it was such a one.
+	Elsewhere string
 }
 
 func (e *ForgottenError) Error() string {
 	if e.Resumed {
 		return fmt.Sprintf("the database was restored from before cell %q was resumed: restore a later backup, or replace the database with --new-db", e.Name)
 	}
-	return fmt.Sprintf("the database has billed cell %q (id %d) and no longer knows it, as after a restore: give its --store and --add-cell %[1]s, "+
+	text := fmt.Sprintf("the database has billed cell %q (id %d) and no longer knows it, as after a restore: give its --store and --add-cell %[1]s, "+
 		"or if it is gone for good, its --store and --lost-cell %[1]s", e.Name, e.ID)
+	if e.Elsewhere != "" {
+		text += fmt.Sprintf(". If only a copy of the database has billed it, remove that with `DELETE /v1/readers/%s`", e.Elsewhere)
+	}
+	return text
 }
 
 // Compare judges a database by one cell's testimony, which must have been taken before the database was read.
@@ -78,8 +112,11 @@ func Compare(own Own, t cell.Testimony, starting bool) (v Verdict, err error) {
 		default:
 			continue
 		}
-		if err := checkCells(own, d, ahead); err != nil {
-			return Verdict{}, err
+		if forgotten := checkCells(own, d, ahead); forgotten != nil && !own.isCopy(d, t) {
+			if _, stayed := positionAt(t, own.Owner); stayed && !SamePlace(d.Owner, own.Owner) && !SamePlace(d.Owner, own.Home) {
+				forgotten.Elsewhere, _ = positionAt(t, d.Owner)
+			}
+			return Verdict{}, forgotten
 		}
 		if ahead {
 			setback.Through, setback.HeardAt = max(setback.Through, d.Frontier), max(setback.HeardAt, d.HeardAt)
@@ -96,7 +133,7 @@ func Compare(own Own, t cell.Testimony, starting bool) (v Verdict, err error) {
 }
 
 // checkCells fails if a database does not bill a cell that it once said it did.
-func checkCells(own Own, said cell.Database, ahead bool) error {
+func checkCells(own Own, said cell.Database, ahead bool) *ForgottenError {
 	for _, c := range said.Cells {
 		slot := own.Slot(c.ID)
 		if slot < 0 {
@@ -115,12 +152,6 @@ func hasDroppedMore(said, own cell.Database) bool {
 		slot := said.Slot(c.ID)
 		return c.Until == event.Unset && slot >= 0 && said.Cells[slot].Until != event.Unset
 	})
-}
-
-// LacksBilled reports whether a window that a recovered cell has sealed with a loss may once have been billed with more.
-// The testimony must be about that window.
-func LacksBilled(t cell.Testimony, m cell.Manifest) bool {
-	return m.End <= t.BilledThrough && (t.BilledDigest == nil || *t.BilledDigest != m.Digest)
 }
 
 // Forgotten returns the cell of some name that a database has billed.

@@ -1761,6 +1761,7 @@ type CloseAtChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
 	Cutoff        bool                   `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Round         uint32                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"` // from level 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1808,13 @@ func (x *CloseAtChange) GetCutoff() bool {
 		return x.Cutoff
 	}
 	return false
+}
+
+func (x *CloseAtChange) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type BilledCell struct {
@@ -2122,6 +2130,9 @@ type Bills struct {
 	Windows []*BilledWindow `protobuf:"bytes,10,rep,name=windows,proto3" json:"windows,omitempty"` // the last that were closed for every tenant
 	// In the last part, if the windows from this time up to before were closed at the cutoff, and may lack events.
 	IncompleteFrom int64 `protobuf:"fixed64,11,opt,name=incomplete_from,json=incompleteFrom,proto3" json:"incomplete_from,omitempty"`
+	// In the last part, from level 4: no later window had late events, and the cutoff that the survivor had. Both or neither are set.
+	LateThrough    int64 `protobuf:"fixed64,12,opt,name=late_through,json=lateThrough,proto3" json:"late_through,omitempty"`
+	SurvivorCutoff int64 `protobuf:"fixed64,13,opt,name=survivor_cutoff,json=survivorCutoff,proto3" json:"survivor_cutoff,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2229,6 +2240,20 @@ func (x *Bills) GetWindows() []*BilledWindow {
 func (x *Bills) GetIncompleteFrom() int64 {
 	if x != nil {
 		return x.IncompleteFrom
+	}
+	return 0
+}
+
+func (x *Bills) GetLateThrough() int64 {
+	if x != nil {
+		return x.LateThrough
+	}
+	return 0
+}
+
+func (x *Bills) GetSurvivorCutoff() int64 {
+	if x != nil {
+		return x.SurvivorCutoff
 	}
 	return 0
 }
@@ -2802,10 +2827,11 @@ const file_entry_proto_rawDesc = "" +
 	"\bfrontier\x18\x06 \x01(\x10R\bfrontier\x12\x19\n" +
 	"\bheard_at\x18\a \x01(\x10R\aheardAt\x12\x1c\n" +
 	"\tcertified\x18\x0f \x01(\bR\tcertified\x122\n" +
-	"\bclose_at\x18\x10 \x03(\v2\x17.plimsoll.CloseAtChangeR\acloseAt\";\n" +
+	"\bclose_at\x18\x10 \x03(\v2\x17.plimsoll.CloseAtChangeR\acloseAt\"Q\n" +
 	"\rCloseAtChange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\bR\x06cutoff\"F\n" +
+	"\x06cutoff\x18\x02 \x01(\bR\x06cutoff\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\"F\n" +
 	"\n" +
 	"BilledCell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -2827,7 +2853,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
 	"\x04runs\x18\x03 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x12\n" +
-	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\x87\x03\n" +
+	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\xd3\x03\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
@@ -2840,7 +2866,9 @@ const file_entry_proto_rawDesc = "" +
 	"\x04runs\x18\b \x03(\v2\x13.plimsoll.BilledRunR\x04runs\x120\n" +
 	"\awindows\x18\n" +
 	" \x03(\v2\x16.plimsoll.BilledWindowR\awindows\x12'\n" +
-	"\x0fincomplete_from\x18\v \x01(\x10R\x0eincompleteFrom\"<\n" +
+	"\x0fincomplete_from\x18\v \x01(\x10R\x0eincompleteFrom\x12!\n" +
+	"\flate_through\x18\f \x01(\x10R\vlateThrough\x12'\n" +
+	"\x0fsurvivor_cutoff\x18\r \x01(\x10R\x0esurvivorCutoff\"<\n" +
 	"\fBilledWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x10R\x05start\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"]\n" +

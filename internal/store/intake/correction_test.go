@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -146,6 +147,33 @@ func TestARunThatNoForgottenJournalNeedHaveSavedStopsNoConfirmation(t *testing.T
 		r.giveRun(run)
 		if err := r.leader.CheckNoneForgotten(r.now); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestBug5123TheCellSaysWhetherItLacksBilledEvents(t *testing.T) {
+	for name, c := range map[string]struct {
+		billed       event.Seq
+		lost, landed bool
+	}{"all have landed": {1, true, true}, "the rest may yet land": {2, false, true}, "the rest are lost": {2, true, false}} {
+		r := newDropRig(t)
+		h := r.enrol("h")
+		h.send(r.now.Wall, r.now.Wall)
+		r.settle()
+		r.recovered()
+		names := r.follower.applied.Producer(h.id).Runs.Names(runs.Between(0, c.billed))
+		r.giveBills(&wire.Bills{Names: names.Wire(), Before: int64(at(time.Second)), LateThrough: int64(t0)})
+		if c.lost {
+			r.run(10 * time.Second)
+			r.check(r.declareLost(h))
+		}
+		r.failOver()
+		var said cell.Testimony
+		r.check(r.ask(func(done func(error), now clock.Now) {
+			r.leader.Witness(cell.WitnessRequest{Window: t0}, func(t cell.Testimony, err error) { said = t; done(err) }, now)
+		}))
+		if said.BilledLanded != c.landed || said.LateThrough != t0 || said.SurvivorCutoff != r.follower.applied.Cutoff() {
+			t.Errorf("if %s, it says %+v", name, said)
 		}
 	}
 }

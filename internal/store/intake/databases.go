@@ -12,13 +12,14 @@ import (
 const maxListed = 1024
 
 // Witness says what the cell knows of billing databases, and then adds what the request says of one.
-// Nothing is ever taken back, so a late or repeated request does no harm.
+// The order of requests does not matter, so a late or repeated one does no harm.
 func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, error), now clock.Now) {
 	var t cell.Testimony
 	c.change(func(d *draft.Draft) error {
 		t = cell.Testimony{
 			Level: d.Head.Level(), Databases: []cell.Database{}, Readers: c.Readers(), Unprefixed: d.Head.Unprefixed(),
 			Published: event.Time(d.Head.Life().GetPublished()), BilledThrough: d.Head.Bills().Before,
+			LateThrough: d.Head.Bills().LateThrough, SurvivorCutoff: d.Head.Bills().SurvivorCutoff,
 		}
 		for _, kept := range d.Head.Databases() {
 			t.Databases = append(t.Databases, databaseOf(kept, d.CellClock))
@@ -27,11 +28,12 @@ func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, er
 			if digest, known := d.Head.BilledDigests()[request.Window]; known {
 				t.BilledDigest = &digest
 			}
+			t.BilledLanded = d.Head.BilledLanded()
 		}
 		if request.Database == nil || t.Level < cell.WitnessLevel {
 			return nil
 		}
-		merged := t.Merged(*request.Database)
+		merged := t.Merged(*request.Database.AtLevel(t.Level))
 		if max(len(merged.Cells), len(merged.CloseAt)) > maxListed {
 			return cell.Errorf(cell.Invalid, "a database may list %d cells, and as many changes of --close-at", maxListed)
 		}
@@ -48,7 +50,7 @@ func databaseOf(w *wire.Database, now event.Time) cell.Database {
 		d.Cells = append(d.Cells, cell.BilledCell{ID: c.Id, Name: c.Name, Until: event.Time(c.Until)})
 	}
 	for _, c := range w.CloseAt {
-		d.CloseAt = append(d.CloseAt, cell.CloseAtChange{From: event.Time(c.From), Cutoff: c.Cutoff})
+		d.CloseAt = append(d.CloseAt, cell.CloseAtChange{From: event.Time(c.From), Cutoff: c.Cutoff, Round: c.Round})
 	}
 	return d
 }
@@ -61,7 +63,7 @@ func wireOf(d cell.Database, now event.Time) *wire.Database {
 		w.Cells = append(w.Cells, &wire.BilledCell{Id: c.ID, Name: draft.Clip(c.Name), Until: int64(c.Until)})
 	}
 	for _, c := range d.CloseAt {
-		w.CloseAt = append(w.CloseAt, &wire.CloseAtChange{From: int64(c.From), Cutoff: c.Cutoff})
+		w.CloseAt = append(w.CloseAt, &wire.CloseAtChange{From: int64(c.From), Cutoff: c.Cutoff, Round: c.Round})
 	}
 	return w
 }

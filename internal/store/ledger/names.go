@@ -122,6 +122,8 @@ type Bills struct {
 	Held   []*wire.HeldTenant
 	// IncompleteFrom, if set, says that the windows from there on were closed at the cutoff, and may lack events.
 	IncompleteFrom event.Time
+	// These are as in cell.Testimony.
+	LateThrough, SurvivorCutoff event.Time
 	// Partly is the events of later windows, by how far their tenant must be closed for them to be billed.
 	Partly map[event.Time]runs.Set
 	// Earlier is those of the lives before that one, where windows were closed for only some tenants.
@@ -196,6 +198,34 @@ func (l *Ledger) BilledStrangers() runs.Set {
 	return strangers
 }
 
+// BilledLanded reports whether the cell has been given bills, and lacks only such of their events as may yet land.
+// Those are in runs that only epochs in the minimum have, and after all that has landed of their runs.
+func (l *Ledger) BilledLanded() bool {
+	if l.bills.Before == event.Unset || len(l.BilledStrangers()) > 0 {
+		return false
+	}
+	landed, ended := runs.Set{}, map[runs.ID]bool{}
+	for _, p := range l.minimum {
+		landed.AddAll(p.Landed())
+	}
+	for r := range l.departed.From(event.Producer{}) {
+		p := fromRow(r)
+		landed.AddAll(p.Landed())
+		for _, span := range p.Runs {
+			ended[span.Run] = true
+		}
+		for run := range p.Owes {
+			ended[run] = true
+		}
+	}
+	for run, lacking := range l.bills.All().Without(landed) {
+		if len(lacking) > 0 && (ended[run] || len(landed[run].Without(runs.Between(0, lacking[0].After))) > 0) {
+			return false
+		}
+	}
+	return true
+}
+
 // deleteRunsFrom removes from names every run that p has or owes. names may be nil.
 func (p *Producer) deleteRunsFrom(names runs.Set) {
 	for _, span := range p.Runs {
@@ -259,5 +289,8 @@ func (l *Ledger) takeBills(b *wire.Bills) {
 	l.bills.From = max(l.bills.From, event.Time(b.From))
 	l.bills.Before = max(l.bills.Before, event.Time(b.Before))
 	l.bills.IncompleteFrom = max(l.bills.IncompleteFrom, event.Time(b.IncompleteFrom))
+	if b.LateThrough != 0 {
+		l.bills.LateThrough, l.bills.SurvivorCutoff = event.Time(b.LateThrough), event.Time(b.SurvivorCutoff)
+	}
 	l.billParts = append(slices.Clip(l.billParts), b)
 }

@@ -69,6 +69,11 @@ func TakeBills(d *draft.Draft, registrar *enrol.Registrar, part *wire.Bills, fro
 		return cell.Errorf(cell.Conflict, "the biller's record of events begins at %v, after the survivor's watermark, %v: go on without it", from, watermark)
 	}
 	part.From = int64(from)
+	if d.Head.Level() < cell.FourthLevel {
+		part.LateThrough = 0
+	} else if part.LateThrough != 0 {
+		part.SurvivorCutoff = int64(d.Head.Cutoff()) // which rests until the confirmation
+	}
 	part.Runs = slices.DeleteFunc(part.Runs, func(r *wire.BilledRun) bool {
 		return slices.ContainsFunc(d.Head.Epochs(r.Host), func(p *ledger.Producer) bool { return p.Runs.Has(runs.ID(r.Run)) })
 	})

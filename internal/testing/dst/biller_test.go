@@ -68,6 +68,8 @@ type billerRun struct {
 	// configure, if set, amends each biller's settings. With standby, two billers run at once.
 	configure func(*biller.Config)
 	standby   bool
+	// excuse, if set, reports whether a refusal is a right one.
+	excuse func(error) bool
 
 	mu     sync.Mutex
 	closed event.Time
@@ -93,7 +95,7 @@ func (b *billerRun) run() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := biller.Run(ctx, config); err != nil {
+		if err := biller.Run(ctx, config); err != nil && (b.excuse == nil || !b.excuse(err)) {
 			b.t.Errorf("the biller stopped: %v", err)
 		}
 	})

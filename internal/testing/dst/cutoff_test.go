@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ import (
 
 // TestCutoffBills is TestP7AndP9 with hosts that stay away, and a biller that closes at the cutoff. Some seeds have a standby,
 // and some change the flag at restarts. Each window is held to its cut, and the totals to what waiting would have billed.
-// Unless the cell was recovered, a new database must then give the same rows.
+// A new database must then give the same rows. If a recovery has made that impossible, it must refuse, and go on from a later --from.
 func TestCutoffBills(t *testing.T) {
 	testkit.Slow(t)
 	var incomplete atomic.Int64
@@ -148,37 +149,75 @@ func (c *cutoffRun) billedEvents(windows []billdb.Window) (histories map[string]
 
 // checkRebuilt bills the whole log into a new database, with the other flag.
 func (c *cutoffRun) checkRebuilt(windows []billdb.Window) {
-	if len(c.replays) > 1 || len(windows) == 0 {
+	if len(windows) == 0 {
 		return
 	}
-	until := windows[len(windows)-1].End
-	again := serveReplay(c.replays[0].life, c.replays[0].Applied())
+	last, until := c.replays[len(c.replays)-1], windows[len(windows)-1].End
+	again := serveReplay(last.life, last.Applied())
 	defer again.stop()
-	again.databases = c.replays[0].databases
+	again.databases = last.databases
 	rebuilt := &billerRun{t: c.t, world: c.world, db: filepath.Join(c.t.TempDir(), "rebuilt.db")}
-	rebuilt.configure = func(config *biller.Config) { config.Intent = witness.Replace }
 	rebuilt.cell.Store(again)
-	rebuilt.start()
-	time.Sleep(patience)
-	rebuilt.stop()
-	was, is := c.rowsOf(c.db, until), c.rowsOf(rebuilt.db, until)
+	from := event.Unset
+	rebuilt.configure = func(config *biller.Config) { config.Intent, config.From = witness.Replace, from }
+	rebuilt.excuse = func(err error) bool {
+		advice := laterFrom.FindStringSubmatch(err.Error())
+		return last.life.earlier != nil && from == event.Unset && advice != nil && from.UnmarshalText([]byte(advice[1])) == nil
+	}
+	for tried := event.MaxTime; tried != from; {
+		tried = from
+		rebuilt.start()
+		time.Sleep(patience)
+		rebuilt.stop()
+	}
+	was, is := c.rowsOf(c.db, from, until), c.rowsOf(rebuilt.db, from, until)
+	if last.life.earlier != nil { // rows also go by the events that the cell has lost, and by the windows that are left out
+		from = max(from, core.Ceiling(last.life.id.Published+1, window))
+		was, is = c.windowsOf(c.db, from, until), c.windowsOf(rebuilt.db, from, until)
+	}
 	for i := range max(len(was), len(is)) {
 		if i == len(was) || i == len(is) || was[i] != is[i] {
 			c.t.Fatalf("cutoff: a new database has %q where the first had %q", is[i:min(i+1, len(is))], was[i:min(i+1, len(was))])
 		}
 	}
+	if last.life.earlier != nil {
+		c.checkLateAlike(windows, rebuilt.db)
+	}
 }
 
-func (c *cutoffRun) rowsOf(path string, until event.Time) (rows []string) {
+var laterFrom = regexp.MustCompile(`was recovered.* close the windows through (\S+),`)
+
+// checkLateAlike wants a new database to close a window without some events just if the first did.
+func (c *cutoffRun) checkLateAlike(windows []billdb.Window, path string) {
 	db := testkit.Must(billdb.OpenExisting(c.t.Context(), path))
 	defer db.Close()
-	for w, err := range db.Windows(c.t.Context(), event.Unset, until) {
+	for w, err := range db.Windows(c.t.Context(), event.Unset, event.Unset) {
+		testkit.Check(c.t, err)
+		at := slices.IndexFunc(windows, func(was billdb.Window) bool { return was.Start == w.Start })
+		if at >= 0 && w.IsComplete() != windows[at].IsComplete() {
+			c.t.Fatalf("cutoff: a new database has closed the window at %s complete through %s, and the first through %s",
+				show(w.Start), show(w.CompleteThrough), show(windows[at].CompleteThrough))
+		}
+	}
+}
+
+func (c *cutoffRun) windowsOf(path string, from, until event.Time) (rows []string) {
+	db := testkit.Must(billdb.OpenExisting(c.t.Context(), path))
+	defer db.Close()
+	for w, err := range db.Windows(c.t.Context(), from, until) {
 		testkit.Check(c.t, err)
 		if w.Events > 0 || len(rows) > 0 {
 			rows = append(rows, fmt.Sprint(show(w.Start), w.Tally, show(w.CompleteThrough), w.Passed))
 		}
 	}
-	for row, err := range db.Rows(c.t.Context(), event.Unset, until) {
+	return rows
+}
+
+func (c *cutoffRun) rowsOf(path string, from, until event.Time) []string {
+	rows := c.windowsOf(path, from, until)
+	db := testkit.Must(billdb.OpenExisting(c.t.Context(), path))
+	defer db.Close()
+	for row, err := range db.Rows(c.t.Context(), from, until) {
 		testkit.Check(c.t, err)
 		rows = append(rows, fmt.Sprint(show(row.Start), row.Tenant, row.Events, row.RunningUS, row.VCPUMilliUS, row.MemoryMiBUS, row.Values))
 	}

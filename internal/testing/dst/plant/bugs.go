@@ -95,7 +95,7 @@ var bugs = []bug{
 	{"due: a resent event counts as billed", "biller/core/cutoff_intake.go", "f.record = &record", ""},
 	{"due: a resent event counts as unbilled", "biller/core/cutoff_intake.go", "all.Without(b.Resent.Find(record.Names))", "all"},
 	{"due: a restart counts late events again", "biller/core/cutoff_intake.go", "delay.Due >= in.next {", "true {"},
-	{"due: a restart misses a cut", "biller/core/cutoff_intake.go", "if in.config.CloseAt.CutsIn(watermark, cutoff) {", "if false {"},
+	{"due: a restart misses a cut", "biller/core/intake.go", "in.grainOf(max(f.watermark, f.cutoff))", "in.grainOf(f.watermark)"},
 	{"due: a restart misses a manifest", "biller/core/cutoff_intake.go", "f.manifests[m.Start] = m", "_ = m"},
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
@@ -137,8 +137,8 @@ var bugs = []bug{
 	{"witness: an old setback answers for a new one", "biller/witness/witness.go", " && max(s.HeardAt, s.NoticedAt) >= d.HeardAt", ""},
 	{"witness: a forgotten cell passes", "biller/witness/witness.go", "return &ForgottenError{BilledCell: c}", "continue"},
 	{"witness: a recovered cell vouches for the database", "biller/witness/witness.go", "starting && own.mayLack(published)", "false && own.mayLack(published)"},
-	{"witness: a replacement goes by a stale list", "biller/witness/begin.go", "joined(others)", "others"},
-	{"witness: other cells share a prefix", "biller/witness/begin.go", "len(lacks)+n.adds(other)+n.closesOtherwise(other) > 0", "false"},
+	{"witness: a replacement goes by a stale list", "biller/witness/begin.go", "n.predecessor(joined(others))", "n.predecessor(others)"},
+	{"witness: other cells share a prefix", "biller/witness/begin.go", "len(n.lacks(d))+n.adds(d) > 0", "false"},
 
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
 	{"deliver: refused rows are not kept", "deliver/refused.go", "c.State.Keep(ctx, kept)", "c.State.Keep(ctx, kept[1:])"},

@@ -176,6 +176,35 @@ func TestP7ARecoveryUnderTheCutoffBillsEachLateEventOnce(t *testing.T) {
 			if unresolved := d.run("bills", "--db", d.db, "--unresolved"); d.metered() != 111 || strings.Contains(unresolved, "resealed") {
 				t.Errorf("%d are billed, and these are unresolved:\n%s", d.metered(), unresolved)
 			}
+			_ = d.biller.end(syscall.SIGKILL)
+			l.refused("only the earlier database knows", "tally", "--store", l.store, "--db", l.path("new.db"), "--new-db")
 		})
+	}
+}
+
+// The bills tell the cell that no window since its archive's end had a late event, and how the database closes.
+func TestBug5011ARecoveryThatLosesNoLateEventLetsTheDatabaseBeReplaced(t *testing.T) {
+	l := newLab(t)
+	d := &disaster{lab: l, to: l.inDirectory(), db: l.path("bills.db"), archiver: l.archiver(l.inDirectory())}
+	here := l.machine("here").boot(l.store)
+	d.startTally("--close-at", "cutoff")
+	d.awaitWindow()
+	d.freezeArchive()
+	here.meter("t", 1)
+	testkit.Eventually(t, "the event to be billed", func() bool { return d.metered() == 1 })
+	d.awaitWindow()
+	_ = d.biller.end(syscall.SIGKILL)
+	d.destroy(0)
+	d.restore(0)
+	d.replicas[0] = d.startReplica(0)
+	d.run(d.recoverArgs("--watermark", rightNow())...)
+	d.awaitConnected("here")
+	d.run(d.recoverArgs("--bills", d.db)...)
+	d.run(d.recoverArgs("--confirm")...)
+
+	d.db = l.path("new.db")
+	d.startTally("--close-at", "cutoff", "--new-db")
+	if d.awaitWindow(); d.metered() != 1 {
+		t.Errorf("%d are billed", d.metered())
 	}
 }

@@ -1,0 +1,67 @@
+package witness
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+)
+
+// A recovered cell lands again what its survivor lacked, and no longer shows when those events were due. Only the database that
+// had closed their windows knows which of them it has billed, and where. Any other would bill them in other rows, twice or never.
+
+// lostCuts returns the times between which a recovery may have moved events to other windows, if those close at the cutoff.
+// The second is just after the end of the bills if those may be owed late events.
+func lostCuts(t cell.Testimony, window time.Duration) (from, to event.Time) {
+	if t.Published == event.Unset {
+		return event.Unset, event.Unset
+	}
+	from, to = t.SurvivorCutoff.Window(window), cmp.Or(t.LateThrough, cmp.Or(t.BilledThrough, t.Published)+1)
+	if from >= to.Window(window) {
+		return event.Unset, event.Unset
+	}
+	return from, to
+}
+
+// CheckCuts refuses a database that is behind the windows that were closed under its ids, if the cell has lost their cuts.
+// The times are its --from and its --accept-loss.
+func CheckCuts(own Own, t cell.Testimony, first, accepted event.Time) error {
+	closed := event.Unset
+	for _, d := range t.Databases {
+		if sharesIDs(d, own.Database) {
+			closed = max(closed, d.ClosedThrough)
+		}
+	}
+	from, to := lostCuts(t, own.Window)
+	if to = min(to.Window(own.Window), closed); accepted >= to || !fold.CloseAt(own.CloseAt).CutsIn(max(from, first, own.ClosedThrough), to) {
+		return nil
+	}
+	return fmt.Errorf("it was recovered, and no longer shows which events the windows up to %v were closed with at the cutoff, so late usage could be billed twice or never: "+
+		"restore a backup from after then, or give --accept-loss %[1]v to close them again all the same", to)
+}
+
+// checkCuts is CheckCuts for a new database that takes over from one whose windows closed in this way.
+func (n *Newcomer) checkCuts(changes fold.CloseAt) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	for _, c := range n.Cells {
+		window := time.Duration(c.Status.WindowSeconds) * time.Second
+		from, to := lostCuts(c.Testimony, window)
+		if n.From < to && n.AcceptLoss < to.Window(window) && changes.CutsIn(max(from, n.From-1), to.Window(window)) {
+			return fmt.Errorf("cell %s was recovered, and only the earlier database knows which late events it has billed at the cutoff, so they could be billed twice or never: "+
+				"let that one, or a backup of it, close the windows through %v, and give that time or its later end as --from. To go on all the same, give --accept-loss %v",
+				c.Status.Cell, (to - 1).Window(window).Add(window), to.Window(window))
+		}
+	}
+	return nil
+}
+
+// LacksBilled reports whether a window that a recovered cell has sealed with a loss may once have been billed with more.
+// The testimony must be about that window. Another digest alone does not show that, since a window that was closed at the cutoff grows.
+func LacksBilled(t cell.Testimony, m cell.Manifest) bool {
+	return m.End <= t.BilledThrough && !t.BilledLanded && (t.BilledDigest == nil || *t.BilledDigest != m.Digest)
+}
