@@ -59,8 +59,8 @@ type Setback struct {
 	HeardAt event.Time `json:"heard_at"`
 	// NoticedAt tells setbacks apart. It is before any window was closed again.
 	NoticedAt event.Time `json:"noticed_at"`
-	// Unproven says that the database may not have gone back. A cell was recovered, and has forgotten whether
-	// the windows that it had sealed up to Through were closed.
+	// Unproven says that the database may not have gone back. A cell does not know whether the windows up to Through
+	// were closed, because it was recovered, or lost its leader while one was being committed.
 	Unproven bool `json:"unproven,omitzero"`
 }
 

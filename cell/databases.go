@@ -23,6 +23,9 @@ type Database struct {
 	// ClosedThrough is the end of the last window that it has closed for every tenant, and Frontier for any.
 	ClosedThrough event.Time `json:"closed_through,omitzero"`
 	Frontier      event.Time `json:"frontier,omitzero"`
+	// Closing is the end of the last window that it has begun to commit. It needs FourthLevel. A Testimony has it only if the cell's
+	// leader has changed since the database last spoke, so that word of the commit may have been lost. Otherwise the commit most likely failed.
+	Closing event.Time `json:"closing,omitzero"`
 	// CloseAt has each change of its --close-at, in order. Before the first, it closes at the watermark.
 	CloseAt []CloseAtChange `json:"close_at,omitempty"`
 	// HeardAt is when it last told the cell, which sets that. Running says that this was in the last 10 s.
@@ -43,7 +46,7 @@ type CloseAtChange struct {
 func (d *Database) AtLevel(level int) *Database {
 	kept := *d
 	if level < FourthLevel {
-		kept.CloseAt = slices.Clone(d.CloseAt)
+		kept.Closing, kept.CloseAt = event.Unset, slices.Clone(d.CloseAt)
 		for i := range kept.CloseAt {
 			kept.CloseAt[i].Round = 0
 		}
@@ -100,7 +103,7 @@ func (t *Testimony) Merged(said Database) Database {
 	kept := t.Databases[at]
 	kept.CloseAt = MergeCloseAt(kept.CloseAt, said.CloseAt)
 	kept.ClosedThrough, kept.Frontier = max(kept.ClosedThrough, said.ClosedThrough), max(kept.Frontier, said.Frontier)
-	kept.Cells = slices.Clone(kept.Cells)
+	kept.Closing, kept.Cells = max(kept.Closing, said.Closing), slices.Clone(kept.Cells)
 	for _, c := range said.Cells {
 		if slot := kept.Slot(c.ID); slot >= 0 {
 			kept.Cells[slot].Until = max(kept.Cells[slot].Until, c.Until)

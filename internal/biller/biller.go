@@ -171,6 +171,7 @@ type biller struct {
 	closed      billdb.Closed                 // as the database was last seen
 	lastCommit  int64                         // the highest number that it has been seen with
 	reached     atomic.Pointer[billdb.Closed] // the same, for the registrars
+	committing  atomic.Int64                  // the end of the last window that was queued for its commit, likewise
 	published   atomic.Int64                  // closed.Whole, for the other stages
 }
 

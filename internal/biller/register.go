@@ -94,6 +94,7 @@ func (r *registrar) run(ctx context.Context) error {
 	}
 	for warnedAt := (time.Time{}); ctx.Err() == nil; {
 		own, askedAt := r.own(r.pin, *r.reached.Load()), time.Now()
+		own.Closing = event.Time(r.committing.Load())
 		t, failure := testify(ctx, r.source, cell.WitnessRequest{Database: own.AtLevel(r.level)})
 		if failure == nil {
 			if err := r.review(ctx, own, t); err != nil {
@@ -108,7 +109,7 @@ func (r *registrar) run(ctx context.Context) error {
 			r.Log.Warn("cannot register as a reader, so retention may not wait", "cell", r.Cell(), "error", failure)
 		}
 		for began := time.Now(); clock.Sleep(ctx, leastInterval) && time.Since(began) < registerInterval && r.mayRead(); {
-			if now := r.reached.Load(); failure == nil && (now.Whole != own.ClosedThrough || now.Frontier() != own.Frontier || cursor == nil && len(r.position) > 0) {
+			if failure == nil && (r.hasNews(own) || cursor == nil && len(r.position) > 0) {
 				break
 			}
 		}
@@ -119,6 +120,12 @@ func (r *registrar) run(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// hasNews reports whether a window has closed since the cell was told of the database, or is slow to commit.
+func (r *registrar) hasNews(told witness.Own) bool {
+	now := r.reached.Load()
+	return now.Whole != told.ClosedThrough || now.Frontier() != told.Frontier || event.Time(r.committing.Load()) != told.Closing
 }
 
 // review is compare for a biller that runs. A standby is often behind the cell, so only the database can confirm a difference.

@@ -124,6 +124,7 @@ func (w *writer) update(ctx context.Context, ready func() bool, change func()) e
 
 // commit queues a window.
 func (w *writer) commit(window *core.Window, ending *core.Ending) error {
+	w.committing.Store(int64(window.End))
 	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
 		w.windows, w.unnamed = append(w.windows, window), append(w.unnamed, window)
 		w.lines, w.endings = w.lines+window.Weight(), append(w.endings, ending)

@@ -100,7 +100,7 @@ func Compare(own Own, t cell.Testimony, starting bool) (v Verdict, err error) {
 	known := databasesOf(t)
 	isNewHere := !slices.ContainsFunc(known, func(d cell.Database) bool { return d.Owner == own.Owner })
 	setback := bills.Setback{From: own.ClosedThrough}
-	var heardAt event.Time
+	var heardAt, closing event.Time
 	for _, d := range known {
 		var ahead bool
 		switch {
@@ -118,13 +118,14 @@ func Compare(own Own, t cell.Testimony, starting bool) (v Verdict, err error) {
 			}
 			return Verdict{}, forgotten
 		}
-		if ahead {
+		if closing = max(closing, d.Closing); ahead {
 			setback.Through, setback.HeardAt = max(setback.Through, d.Frontier), max(setback.HeardAt, d.HeardAt)
 		}
 	}
-	published := max(t.Published.Window(own.Window), t.BilledThrough)
+	published := max(t.Published.Window(own.Window), t.BilledThrough, closing)
 	switch {
 	case setback.Through != event.Unset:
+		setback.Through = max(setback.Through, closing)
 		v.Setback = &setback
 	case starting && own.mayLack(published):
 		v.Setback = &bills.Setback{From: own.ClosedThrough, Through: published, HeardAt: heardAt, Unproven: true}

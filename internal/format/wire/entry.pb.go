@@ -1660,6 +1660,7 @@ type Database struct {
 	HeardAt       int64                  `protobuf:"fixed64,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"` // the cell clock
 	Certified     bool                   `protobuf:"varint,15,opt,name=certified,proto3" json:"certified,omitempty"`            // only release 0.6.0 sets and reads it
 	CloseAt       []*CloseAtChange       `protobuf:"bytes,16,rep,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"`  // by from
+	Closing       int64                  `protobuf:"fixed64,17,opt,name=closing,proto3" json:"closing,omitempty"`               // from level 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1756,13 @@ func (x *Database) GetCloseAt() []*CloseAtChange {
 		return x.CloseAt
 	}
 	return nil
+}
+
+func (x *Database) GetClosing() int64 {
+	if x != nil {
+		return x.Closing
+	}
+	return 0
 }
 
 type CloseAtChange struct {
@@ -2817,7 +2825,7 @@ const file_entry_proto_rawDesc = "" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
 	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocks\x120\n" +
 	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabaseB\b\n" +
-	"\x06change\"\xa9\x02\n" +
+	"\x06change\"\xc3\x02\n" +
 	"\bDatabase\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1b\n" +
@@ -2827,7 +2835,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bfrontier\x18\x06 \x01(\x10R\bfrontier\x12\x19\n" +
 	"\bheard_at\x18\a \x01(\x10R\aheardAt\x12\x1c\n" +
 	"\tcertified\x18\x0f \x01(\bR\tcertified\x122\n" +
-	"\bclose_at\x18\x10 \x03(\v2\x17.plimsoll.CloseAtChangeR\acloseAt\"Q\n" +
+	"\bclose_at\x18\x10 \x03(\v2\x17.plimsoll.CloseAtChangeR\acloseAt\x12\x18\n" +
+	"\aclosing\x18\x11 \x01(\x10R\aclosing\"Q\n" +
 	"\rCloseAtChange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\bR\x06cutoff\x12\x14\n" +

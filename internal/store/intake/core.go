@@ -105,6 +105,7 @@ type leaderTerm struct {
 	number uint64
 	// began is when the term began, and woke is when the leader last went on after a pause.
 	began, woke time.Duration
+	heardOwners map[string]bool // of billing databases
 	// beganLife is true if this term proposed the first entry of the cell's life, so that no earlier leader has heard a host in that life.
 	beganLife bool
 
@@ -281,7 +282,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 	c.term = &leaderTerm{
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
-		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot,
+		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, heardOwners: map[string]bool{},
 		salvager: recovery.NewSalvager(leaderSessions{c}), drops: newDropper(c.applied, now),
 		schedule: flow.NewSchedule(c.crowd(), now), alarms: flow.NewAlarms[*Session](now.Boot), absent: allAbsent(c.applied),
 		backlog: flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),

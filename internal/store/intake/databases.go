@@ -30,6 +30,7 @@ func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, er
 			}
 			t.BilledLanded = d.Head.BilledLanded()
 		}
+		defer c.term.hideSettledCloses(t.Databases, request.Database)
 		if request.Database == nil || t.Level < cell.WitnessLevel {
 			return nil
 		}
@@ -41,10 +42,22 @@ func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, er
 	}, func(err error) { done(t, err) }, now)
 }
 
+// hideSettledCloses leaves Closing only to the databases that this leader has not heard, and then notes one that it has.
+func (t *leaderTerm) hideSettledCloses(known []cell.Database, heard *cell.Database) {
+	for i := range known {
+		if t.heardOwners[known[i].Owner] {
+			known[i].Closing = event.Unset
+		}
+	}
+	if heard != nil {
+		t.heardOwners[heard.Owner] = true
+	}
+}
+
 func databaseOf(w *wire.Database, now event.Time) cell.Database {
 	d := cell.Database{
 		Owner: w.Owner, ID: w.Id, IDPrefix: w.IdPrefix, ClosedThrough: event.Time(w.ClosedThrough), Frontier: event.Time(w.Frontier),
-		HeardAt: event.Time(w.HeardAt), Running: event.Time(w.HeardAt).Add(runningFor) > now,
+		HeardAt: event.Time(w.HeardAt), Running: event.Time(w.HeardAt).Add(runningFor) > now, Closing: event.Time(w.Closing),
 	}
 	for _, c := range w.Cells {
 		d.Cells = append(d.Cells, cell.BilledCell{ID: c.Id, Name: c.Name, Until: event.Time(c.Until)})
@@ -58,6 +71,7 @@ func databaseOf(w *wire.Database, now event.Time) cell.Database {
 func wireOf(d cell.Database, now event.Time) *wire.Database {
 	w := &wire.Database{
 		Owner: d.Owner, Id: d.ID, IdPrefix: d.IDPrefix, ClosedThrough: int64(d.ClosedThrough), Frontier: int64(d.Frontier), HeardAt: int64(now),
+		Closing: int64(d.Closing),
 	}
 	for _, c := range d.Cells {
 		w.Cells = append(w.Cells, &wire.BilledCell{Id: c.ID, Name: draft.Clip(c.Name), Until: int64(c.Until)})
