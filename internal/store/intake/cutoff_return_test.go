@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -129,4 +130,26 @@ func TestBug5122TheCutoffResumesAfterAnOutageLongerThanRetention(t *testing.T) {
 			r.wantPassed(away)
 		})
 	}
+}
+
+func TestBug5210ACutNamesAHostThatEnrolsLateWithEarlierEvents(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	r.leader.Close(hosts[1].session)
+	r.keepUp(time.Second, hosts[0])
+	saved := r.now.Wall
+	r.keepUp(6*time.Second, hosts[0])
+	late := r.enrol("late")
+	late.send(r.now.Wall, saved)
+	r.keepUp(3*time.Second, hosts[0], late)
+	cuts := r.cuts()
+	if !slices.ContainsFunc(cuts, func(c cell.Cut) bool { return c.Late.Events == 1 }) {
+		t.Fatalf("its event is late in none of %+v", cuts)
+	}
+	wrong := errors.New("no cut names it")
+	for _, cut := range cuts {
+		if slices.ContainsFunc(cut.Passed, func(p cell.Passed) bool { return p.Producer == late.id }) {
+			wrong = nil
+		}
+	}
+	testkit.KnownBug(t, 5210, wrong)
 }
