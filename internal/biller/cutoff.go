@@ -49,6 +49,25 @@ func (r *registrar) restoreCloseAt(ctx context.Context, pin billdb.Pin, own witn
 	return errRepinned
 }
 
+// checkCuts is witness.CheckCuts.
+func (r *registrar) checkCuts(ctx context.Context, own witness.Own, t cell.Testimony) error {
+	if len(own.CloseAt) == 0 {
+		return nil
+	}
+	last, err := query(ctx, r.biller, func(ctx context.Context) (billdb.Window, error) { return r.db.LastWindow(ctx, event.MaxTime) })
+	if err != nil {
+		return err
+	}
+	first := event.Unset
+	if last.End == event.Unset { // later, --from has no effect
+		first = core.Ceiling(r.From, r.window)
+	}
+	if err := witness.CheckCuts(own, t, first, r.AcceptLoss); err != nil {
+		return fmt.Errorf("cell %q: %w", r.Cell(), err)
+	}
+	return nil
+}
+
 // changeCloseAt makes the pin agree with the flag, and then returns errRepinned. It returns nil if there is nothing to do.
 func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 	for slot, c := range p.pin.Cells {

@@ -70,7 +70,7 @@ func TestBug5007ANewDatabaseClosesNoWindowWhoseCutIsGone(t *testing.T) {
 	})
 }
 
-// Release 0.6.0 took no notice of the cutoff in its cursors, unless windows closed at it. So it billed as if it had been shown none.
+// In every other history, retention has dropped the cuts by the time of the change.
 func TestBug5008TheCutoffEndsAQuietStallWithTheWindowsCuts(t *testing.T) {
 	t.Parallel()
 	tried := 0
@@ -82,13 +82,15 @@ func TestBug5008TheCutoffEndsAQuietStallWithTheWindowsCuts(t *testing.T) {
 				return
 			}
 			tried++
-			config, cells := tempDB(t), f.cellsAt(stall)
-			for i := range cells[0].pages {
-				if tried%2 == 0 {
-					cells[0].pages[i].Cutoff, cells[0].pages[i].Cuts = event.Unset, nil
+			config := tempDB(t)
+			if closed := f.runAt(config, stall); tried%2 == 0 {
+				c := f.cellsAt(stall)[0]
+				c.dropped = uint64(len(c.pages) - 1)
+				testkit.Check(t, runFor(t, atCutoff(config), c))
+				if changes := f.pin(config.DB).CloseAt; len(changes) > 0 || closedOf(t, config) != closed {
+					t.Fatalf("with no cuts, it makes the changes %+v", changes)
 				}
 			}
-			testkit.Check(t, runFor(t, config, cells[0]))
 			f.runAt(atCutoff(config), stall)
 			f.runAt(atCutoff(config), f.h.End)
 			whole := Config{DB: tempDB(t).DB, AtCutoff: true, Intent: witness.Replace}

@@ -200,16 +200,8 @@ func (r *registrar) compare(ctx context.Context, t cell.Testimony, starting bool
 
 // checkStart ends the comparison of a database that has learnt all that the cell knows of it.
 func (r *registrar) checkStart(ctx context.Context, own witness.Own, t cell.Testimony) error {
-	last, err := query(ctx, r.biller, func(ctx context.Context) (billdb.Window, error) { return r.db.LastWindow(ctx, event.MaxTime) })
-	if err != nil {
+	if err := r.checkCuts(ctx, own, t); err != nil {
 		return err
-	}
-	first := event.Unset
-	if last.End == event.Unset { // later, --from has no effect
-		first = core.Ceiling(r.From, r.window)
-	}
-	if err := witness.CheckCuts(own, t, first, r.AcceptLoss); err != nil {
-		return fmt.Errorf("cell %q: %w", r.Cell(), err)
 	}
 	if !witness.HasNoHome(own, t) {
 		return nil

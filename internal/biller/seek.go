@@ -14,7 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-// errPastCuts says that a cursor is after the cuts of windows that have come to close at the cutoff. Release 0.6.0 stored such cursors.
+// errPastCuts is as for core.IsPastCuts.
 var errPastCuts = errors.New("the cursor is past a cut")
 
 // readSince reads cell i from a cursor that has no event with a time of since or later before it,
@@ -38,7 +38,7 @@ func (b *biller) readSince(ctx context.Context, i int, since event.Time, options
 		}
 		opened := false
 		err = b.sources[i].each(ctx, options, func(page *reader.Page) error {
-			if !opened && options.Follow && !options.From.IsZero() && b.pin.CloseAt.CutsIn(open, page.Cutoff.Window(b.window)) {
+			if !opened && options.Follow && !options.From.IsZero() && core.IsPastCuts(page, open, b.pin.CloseAt, b.window) {
 				page.Release()
 				return errPastCuts
 			}

@@ -113,6 +113,21 @@ func (in *Intake) noteCutoff(f *feed, page *reader.Page) {
 	}
 }
 
+// timeShown returns the highest time that a position has shown, beside its events. A restart must read again the cuts beyond it.
+// Windows that wait for the watermark leave theirs behind, or a backlog that is larger than its store could never land.
+func (in *Intake) timeShown(watermark, cutoff event.Time) event.Time {
+	if in.config.CloseAt.CutsIn(watermark, cutoff) {
+		return cutoff
+	}
+	return watermark
+}
+
+// IsPastCuts reports whether a stream that opens with a page lacks cuts that billing from a time on needs. A stored cursor can,
+// once open windows have come to close at the cutoff. The driver must then read from an earlier one.
+func IsPastCuts(opening *reader.Page, since event.Time, closeAt fold.CloseAt, window time.Duration) bool {
+	return closeAt.CutsIn(since, opening.Cutoff.Window(window))
+}
+
 // noteLate files the events that a fold has put off. Those that are due before the next slice were billed before a restart.
 func (in *Intake) noteLate(batches []billing.Batch) {
 	for i := range batches {

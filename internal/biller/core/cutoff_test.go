@@ -59,13 +59,21 @@ func (x *cutTrial) recordOf(slot int, _ event.Time) (core.Record, error) {
 
 // pagesFrom returns a stream that has all that is due from a time on.
 func (x *cutTrial) pagesFrom(slot int, since event.Time) []reader.Page {
-	c, cursors := x.cut[slot], x.db.Cursors(slot, since)
-	at := cursors[slices.IndexFunc(cursors, c.Accepts)].Index
-	opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: c.Life, Index: at}}
-	if at > 0 {
-		opening.Watermark, opening.Cutoff = c.Pages[at-1].Watermark, c.Pages[at-1].Cutoff
+	c := x.cut[slot]
+	for _, cursor := range x.db.Cursors(slot, since) {
+		if !c.Accepts(cursor) {
+			continue
+		}
+		at := cursor.Index
+		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: c.Life, Index: at}}
+		if at > 0 {
+			opening.Watermark, opening.Cutoff = c.Pages[at-1].Watermark, c.Pages[at-1].Cutoff
+		}
+		if !core.IsPastCuts(&opening, since, x.config.CloseAt, x.Window) {
+			return append([]reader.Page{opening}, c.Pages[at:]...)
+		}
 	}
-	return append([]reader.Page{opening}, c.Pages[at:]...)
+	panic("not even the start of the log will do")
 }
 
 // run is that of trial.

@@ -183,7 +183,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			if len(pages[i]) > 0 {
 				f.folded.Store(in.positionOf(f))
 			}
-			in.markPages(f, folded[i], batches, mark{max(latest[i], in.grainOf(max(f.watermark, f.cutoff))), before[i]})
+			in.markPages(f, folded[i], batches, mark{max(latest[i], in.grainOf(in.timeShown(f.watermark, f.cutoff))), before[i]})
 		}
 	}
 	in.CutIfDue(in.now, in.Behind)
@@ -232,7 +232,7 @@ func (in *Intake) markPages(f *feed, pages []foldedPage, batches []billing.Batch
 	if len(f.marks) == 0 || all.reach.Window(window) > f.marks[len(f.marks)-1].reach.Window(window) {
 		before := all.cursor
 		for _, page := range pages {
-			f.addMark(mark{in.grainOf(page.latest(batches)), before})
+			f.addMark(mark{in.grainOf(max(page.latest(batches), in.timeShown(page.Watermark, page.Cutoff))), before})
 			before = page.Cursor
 		}
 	}
@@ -256,10 +256,9 @@ type foldedPage struct {
 	from, to int
 }
 
-// latest is the highest time that the page shows. That counts its cutoff however windows close, since an open window may yet
-// come to close at the cutoff. A restart must then read its cut.
+// latest is the highest time that the page shows.
 func (p foldedPage) latest(batches []billing.Batch) event.Time {
-	latest := max(p.Watermark, p.Cutoff)
+	latest := p.Watermark
 	for i := p.from; i < p.to; i++ {
 		latest = max(latest, batches[i].Highest)
 	}

@@ -95,7 +95,7 @@ var bugs = []bug{
 	{"due: a resent event counts as billed", "biller/core/cutoff_intake.go", "f.record = &record", ""},
 	{"due: a resent event counts as unbilled", "biller/core/cutoff_intake.go", "all.Without(b.Resent.Find(record.Names))", "all"},
 	{"due: a restart counts late events again", "biller/core/cutoff_intake.go", "delay.Due >= in.next {", "true {"},
-	{"due: a restart misses a cut", "biller/core/intake.go", "in.grainOf(max(f.watermark, f.cutoff))", "in.grainOf(f.watermark)"},
+	{"due: a restart misses a cut", "biller/core/cutoff_intake.go", "return closeAt.CutsIn(since, opening.Cutoff.Window(window))", "return false"},
 	{"due: a restart misses a manifest", "biller/core/cutoff_intake.go", "f.manifests[m.Start] = m", "_ = m"},
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
