@@ -11,7 +11,6 @@ const (
 	// ThirdLevel adds the time at which a machine went down, and the cell's record of its billing database.
 	ThirdLevel = 3
 	// FourthLevel adds numbered blocks, lets a stop outlast a resize in billing, and lets replicas go on without a missing clock after a power cut.
-	// FourthLevel adds numbered blocks, and lets replicas go on without a missing clock after a power cut.
 	// It also lets a change of `tally --close-at` take back another, and a recovery record which cuts it has lost.
 	FourthLevel = 4
 	// HighestLevel is the highest level that this release understands. New cells begin there.
