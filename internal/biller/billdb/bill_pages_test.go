@@ -169,12 +169,12 @@ func streamed(t *testing.T, db *DB) (texts []string) {
 			}
 		}
 		for page := range slices.Chunk(parts, 530) {
-			adjustments, adjusted, err := s.Adjustments(ctx, page)
+			adjusted, err := s.Adjustments(ctx, page, math.MaxInt)
 			testkit.Check(t, err)
-			own, others := PartReader{Pieces: testkit.Must(s.Pieces(ctx, page))}, PartReader{Pieces: adjusted}
+			own, others := PartReader{Pieces: testkit.Must(s.Pieces(ctx, page))}, PartReader{Pieces: adjusted.Pieces}
 			for _, part := range page {
 				texts = append(texts, describe(*part.Row, testkit.Must(own.Lines(part))))
-				for _, a := range adjustments[part.Row] {
+				for _, a := range adjusted.ByRow[part.Row] {
 					texts = append(texts, describe(a.Row, testkit.Must(others.Lines(RowPart{&a.Row, PartsOf(&a.Row) - 1}))))
 				}
 			}

@@ -2,6 +2,8 @@ package billdb
 
 import (
 	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -72,4 +74,22 @@ func TestTheNamesOfHostsThatLeftLongAgoAreSeldomWrittenAgain(t *testing.T) {
 			t.Errorf("%d bytes of names took %d bytes of writing, and %d rows", added, written, rows)
 		}
 	})
+}
+
+// The cell had no event before the database's first window. A survivor from before that window needs the record to reach back to it.
+func TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor(t *testing.T) {
+	db := testkit.Must(Open(t.Context(), filepath.Join(t.TempDir(), "bills.db")))
+	defer func() { _ = db.Close() }()
+	testkit.Must(db.Pin(t.Context(), Pin{WindowSeconds: 3600, Cells: []Cell{{Name: "a", ID: 7}}}))
+	start, end := billingtest.Start, billingtest.Start.Add(time.Hour)
+	testkit.Check(t, testkit.Must(db.Load(t.Context())).Write(t.Context(), &Write{
+		Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start, File: 1}}, Pages: []history.Page{history.NewPage(1, 0, history.End, nil)},
+		Windows: []*core.Window{{Start: start, End: end, Lives: []uint64{1}}},
+		Names:   []Named{{Life: 1, From: start, To: end, Names: runs.Set{1: runs.Between(0, 10)}}},
+	}))
+	var wrong error
+	if from := testkit.Must(db.BilledNames(t.Context(), 7)).From; from >= start {
+		wrong = fmt.Errorf("the record begins only at %v", from)
+	}
+	testkit.KnownBug(t, 5445, wrong)
 }

@@ -17,6 +17,13 @@ type querier interface {
 	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
 }
 
+type onRowKey struct{}
+
+// WithOnRow returns a context under which each row that the database sends for a list is reported.
+func WithOnRow(ctx context.Context, onRow func()) context.Context {
+	return context.WithValue(ctx, onRowKey{}, onRow)
+}
+
 // each yields a query's rows. An error is the last thing that it yields.
 func each[T any](ctx context.Context, q querier, query string, args []any, scan func(*sql.Rows) (T, error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
@@ -27,7 +34,11 @@ func each[T any](ctx context.Context, q querier, query string, args []any, scan 
 			return
 		}
 		defer func() { _ = rows.Close() }()
+		onRow, _ := ctx.Value(onRowKey{}).(func())
 		for rows.Next() {
+			if onRow != nil {
+				onRow()
+			}
 			if item, err := scan(rows); !yield(item, err) || err != nil {
 				return
 			}

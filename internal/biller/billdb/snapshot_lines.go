@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -80,13 +81,19 @@ func (s *Snapshot) Pieces(ctx context.Context, parts []RowPart) (Pieces, error) 
 type pieceRange struct {
 	firstWindow, lastWindow event.Time
 	low, high               pieceKey
+	used                    bool
+	only                    map[pieceKey]bool // if set, the other pieces of the range are not wanted
 }
 
 func (r *pieceRange) add(part RowPart) {
-	if *r == (pieceRange{}) {
+	if !r.used {
+		r.used = true
 		r.firstWindow, r.low, r.high = event.MaxTime, pieceKey{math.MaxInt64, math.MaxInt64}, pieceKey{0, math.MinInt64}
 	}
 	key := part.pieceKey()
+	if r.only != nil {
+		r.only[key] = true
+	}
 	r.firstWindow, r.lastWindow = min(r.firstWindow, part.Row.Start), max(r.lastWindow, part.Row.Start)
 	r.low = pieceKey{min(r.low.commitNumber, key.commitNumber), min(r.low.number, key.number)}
 	r.high = pieceKey{max(r.high.commitNumber, key.commitNumber), max(r.high.number, key.number)}
@@ -106,7 +113,7 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 	var queries []string
 	var args []any
 	for _, r := range ranges {
-		if r == (pieceRange{}) {
+		if !r.used {
 			continue
 		}
 		n := len(args)
@@ -121,11 +128,15 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 	if len(queries) == 0 {
 		return pieces, nil
 	}
-	found, err := all(ctx, s.q, strings.Join(queries, " UNION ALL "), args, scanPiece)
-	for _, p := range found {
-		pieces.decoded[p.pieceKey] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(p.words, p.lines) })
+	for p, err := range each(ctx, s.q, strings.Join(queries, " UNION ALL "), args, scanPiece) {
+		if err != nil {
+			return pieces, err
+		}
+		if slices.ContainsFunc(ranges, func(r pieceRange) bool { return r.only == nil || r.only[p.pieceKey] }) {
+			pieces.decoded[p.pieceKey] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(p.words, p.lines) })
+		}
 	}
-	return pieces, err
+	return pieces, nil
 }
 
 // linesIn fails unless the piece has all the lines of the part.

@@ -38,10 +38,10 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 }
 
 func (w *walk) adjustmentsIn(row *billing.Row) (all []bills.Adjustment, err error) {
-	for _, stored := range w.adjustments[row] {
+	for _, stored := range w.adjusted.ByRow[row] {
 		adjustment := bills.Adjustment{For: stored.For}
 		for number := range billdb.PartsOf(&stored.Row) {
-			part, err := w.rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted})
+			part, err := w.rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted.Pieces})
 			if err != nil {
 				return nil, err
 			}

@@ -3,6 +3,7 @@ package billstream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -14,9 +15,11 @@ import (
 const (
 	// pollEvery is how often the database is asked for its head, however many followers wait.
 	pollEvery = 100 * time.Millisecond
-	// snapshotTimeout ends a read from a server that has gone silent.
-	snapshotTimeout = 30 * time.Second
+	// longestSilence ends a read from a server that sends no row. A read that gets rows may take any time.
+	longestSilence = 30 * time.Second
 )
+
+var errSilent = fmt.Errorf("the billing database has sent nothing for %v: %w", longestSilence, context.DeadlineExceeded)
 
 // source is a Stream's way to its database. It has a pool of connections, to PostgreSQL or a biller's own.
 // Otherwise it opens a SQLite file anew for each snapshot, so that it sees a restored file, and keeps no log of the replaced file alive.
@@ -32,8 +35,16 @@ type source struct {
 func newSource(file string) *source { return &source{file: file, polling: semaphore.NewWeighted(1)} }
 
 func (s *source) snapshot(ctx context.Context, work func(context.Context, *billdb.Snapshot) error) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
+	defer silence.Stop()
+	defer func() {
+		if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+			err = errSilent
+		}
+	}()
+	ctx = billdb.WithOnRow(ctx, func() { silence.Reset(longestSilence) })
 	db := s.pool.Load()
 	if s.file != "" {
 		if db, err = billdb.OpenExisting(ctx, s.file); err != nil {

@@ -8,14 +8,14 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
-	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
-// Whatever its limit of rows, a page ends once it has so many lines, named amounts or bytes of stored rows.
+// Whatever its limit of rows, a page ends once it has so many lines, named amounts, bytes of stored rows or lines of adjustments.
 const (
-	maxPageLines   = bills.MaxLimit
-	maxPageAmounts = 4 * maxPageLines
-	maxPageBytes   = 8 << 20
+	maxPageLines    = bills.MaxLimit
+	maxPageAmounts  = 4 * maxPageLines
+	maxPageBytes    = 8 << 20
+	maxPageAdjusted = 40_000
 )
 
 // pageSize says when a page is full. rows also limits its windows.
@@ -41,8 +41,7 @@ type walk struct {
 
 	parts        []billdb.RowPart
 	pieces       billdb.Pieces
-	adjustments  map[*billing.Row][]billdb.Adjustment
-	adjusted     billdb.Pieces // of the adjustments
+	adjusted     billdb.Adjusted
 	windows      []billdb.Window
 	more, behind bool // as in bills.Page
 }
@@ -61,13 +60,16 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	if err := w.takeRows(ctx); err != nil {
 		return nil, err
 	}
-	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
-		return nil, err
-	}
 	if s.Adjustments {
-		if w.adjustments, w.adjusted, err = db.Adjustments(ctx, w.parts); err != nil {
+		if w.adjusted, err = db.Adjustments(ctx, w.parts, maxPageAdjusted); err != nil {
 			return nil, err
 		}
+		if size.rows = w.adjusted.Parts; size.rows < len(w.parts) {
+			return s.walkFrom(ctx, db, at, size)
+		}
+	}
+	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
+		return nil, err
 	}
 	if err := w.takeWindows(ctx); err != nil {
 		return nil, err
