@@ -160,6 +160,10 @@ class TrackerTest(unittest.TestCase):
         self.kill_agent()
         self.start_agent()
         tracker.record(self.change("end"), timeout=PATIENCE)
+        self.assertNotIn("sb", [listed["sandbox"] for listed in self.agent.running()])
+        self.await_renew()  # the daemon still says that the other runs
+        self.assertEqual([listed["sandbox"] for listed in self.agent.running()], ["lost"])
+        tracker.record(replace(self.change("end"), name=lost.name), timeout=PATIENCE)
         self.assertEqual(self.agent.running(), [])
 
     def test_a_history_that_the_agent_refuses_fails_the_start(self) -> None:
