@@ -14,4 +14,4 @@
 
 **Cost.** Two lookups and a write for each skipped row. What 0.6.0 skipped has no record.
 
-**Tests.** `TestBug5043WindowsThatFromSkippedAreListedOnceItIncludesThem` and `TestBug5043AWaitingEventThatFromDroppedStaysListed`.
+**Tests.** `TestBug5043WindowsThatFromSkippedAreListedOnceItIncludesThem`.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/mapping"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
@@ -21,13 +22,14 @@ const unmappedTenant = "the tenant is not under `customers` in the mapping"
 
 // conversion is the work on one row.
 type conversion struct {
-	row            *bills.Row
-	amounts        []amount
-	customer       string
-	reading        subscriptionsRead // the customer's
-	changedThrough time.Time         // see crossesChange
-	record         outbox.Row
-	open           outbox.OpenRow
+	row             *bills.Row
+	amounts         []amount
+	customer        string
+	reading         subscriptionsRead // the customer's
+	changedThrough  time.Time         // see crossesChange
+	inSettledWindow bool              // its window was skipped, and a person has billed that
+	record          outbox.Row
+	open            outbox.OpenRow
 
 	charges []*charge
 	byKey   map[chargeKey]*charge
@@ -53,9 +55,10 @@ type chargeKey struct {
 
 // convert saves the events of the rows' amounts that have not been converted before.
 func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []deliver.Refusal, err error) {
-	conversions := make([]conversion, len(rows))
+	conversions, earliest, latest := make([]conversion, len(rows)), event.MaxTime, event.Unset
 	for i := range rows {
 		row, c := &rows[i], &conversions[i]
+		earliest, latest = min(earliest, row.Start), max(latest, row.Start)
 		c.row, c.customer = row, r.mapping.Customers[row.Tenant]
 		c.record = outbox.Row{WindowEnd: row.End.Std().Unix(), ID: row.ID}
 		c.open = outbox.OpenRow{ID: row.ID, WindowStart: row.Start, WindowEnd: c.record.WindowEnd, Tenant: row.Tenant}
@@ -77,7 +80,12 @@ func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []de
 		if err != nil {
 			return err
 		}
+		billedByHand, err := tx.SettledWindows(earliest, latest)
+		if err != nil {
+			return err
+		}
 		for _, c := range conversions {
+			_, c.inSettledWindow = slices.BinarySearch(billedByHand, c.row.Start)
 			// Stripe's total since the state's first row is compared after a loss, so no row of that time may be left out.
 			compared := first <= c.record.WindowEnd && c.record.WindowEnd <= r.lostBefore.Load()
 			switch {
@@ -126,7 +134,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed)
 	}
 	_, known := r.mapping.Customers[c.row.Tenant]
 	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
-	settled := r.mapping.Settled[c.row.ID]
+	settled := r.mapping.Settled[c.row.ID] || c.inSettledWindow
 	compared := known && !changed && c.record.WindowEnd <= r.lostBefore.Load()
 	if known && !settled && !changed && !finished {
 		if err := r.listCrossing(tx, c); err != nil {

@@ -91,14 +91,12 @@ func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, perio
 	}
 	subscriptions = slices.DeleteFunc(slices.Clone(subscriptions), func(s account.Subscription) bool { return s.MeterID != check.MeterID })
 	isFree := func(at time.Time) bool { return isFree(subscriptions, check.MeterID, at) }
-	planned := *period
+	if end, ended := endOfOwners(subscriptions, *period); ended {
+		period.End = earlier(period.End, end)
+	}
 	for _, s := range subscriptions {
 		if s.Anchor.After(period.Start) && s.Anchor.Before(period.End) { // the periods began anew, and the next has its own check
 			period.End = s.Anchor
-		}
-		isOwn := s.Current.Start.Equal(planned.Start) || s.Current.End.Equal(planned.End)
-		if s.Ended && isOwn && s.EndedAt.After(period.Start) && s.Pays(s.MeterID, s.EndedAt.Add(-time.Second)) {
-			period.End = earlier(period.End, s.EndedAt)
 		}
 	}
 	lines, err := r.account.Lines(ctx, check.Customer, check.MeterID, period.Start)
@@ -129,6 +127,20 @@ func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, perio
 	}
 	return fmt.Sprintf("%v was sent for the time from %s until %s, and the invoices %v have %s. That includes any mismatch of those days",
 		sent, stamp(period.Start), stamp(period.End), slices.Compact(invoices), decimal(invoiced)), draft, nil
+}
+
+// endOfOwners looks at each subscription that may have a period as one of its own. If all have ended, it returns when the last did.
+func endOfOwners(subscriptions []account.Subscription, p account.Period) (end time.Time, ended bool) {
+	for _, s := range subscriptions {
+		owns := s.Current.Start.Equal(p.Start) || s.Current.End.Equal(p.End) || s.Previous.End.Equal(p.End)
+		switch {
+		case owns && !s.Ended:
+			return end, false
+		case owns && s.EndedAt.After(p.Start) && s.Pays(s.MeterID, s.EndedAt.Add(-time.Second)):
+			end, ended = later(end, s.EndedAt), true
+		}
+	}
+	return end, ended
 }
 
 // sentIn adds up what was sent for a period. Only Stripe's summary knows of the time before the state's own records.

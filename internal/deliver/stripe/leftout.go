@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -17,6 +18,9 @@ import (
 
 // notSentSuffix makes a row's id that of its finding. The row's own id would settle the whole row.
 const notSentSuffix = "-adjustments"
+
+// skippedKey has the starts of the first and the last window.
+const skippedKey = "skipped-%d-%d"
 
 // crossesChange reports whether an amount adjusts a window from before its tenant last became `unbilled`, or ceased to be.
 func (c *conversion) crossesChange(a amount) bool {
@@ -70,17 +74,43 @@ func (c *conversion) skip(tx *outbox.Tx) error {
 	return tx.NoteSkipped(c.row.Start)
 }
 
+// setAside keeps an event from before `from` unlisted, in case `from` is put back, until it is too old for Stripe.
+func (r *Receiver) setAside(tx *outbox.Tx, e *outbox.Event) error {
+	if time.Since(time.Unix(e.Time, 0)) < oldestEvent {
+		return tx.PutOff(e, time.Now().Add(day))
+	}
+	r.options.Log.Info("an event from before `from` is dropped", "id", e.Key(), "tenant", e.Tenant, "event_name", e.EventName, "value", e.Value.String())
+	return tx.Remove(e)
+}
+
 // listSkipped lists the windows that an earlier `from` has skipped, and that the present one includes.
 func (r *Receiver) listSkipped(tx *outbox.Tx) error {
+	if err := r.settleSkipped(tx); err != nil {
+		return err
+	}
 	count, first, last, err := tx.SkippedSince(r.mapping.From)
 	if err != nil {
 		return err
 	}
 	findings := map[string]string{}
-	if key := fmt.Sprintf("skipped-%d-%d", first.Unix(), last.Unix()); count > 0 && !r.mapping.Settled[key] {
-		findings[key] = fmt.Sprintf("`from` now includes windows that it has skipped: the %d from %s to %s. To send them, run once with --start-over. "+
-			"Otherwise put `from` back, or bill them yourself and settle this. Starting over sends no window that is 45 days old, "+
-			"and no event that was waiting when `from` passed it", count, stamp(first), stamp(last))
+	if count > 0 {
+		findings[fmt.Sprintf(skippedKey, first.Unix(), last.Unix())] = fmt.Sprintf("`from` now includes windows that it has skipped: the %d from %s to %s. "+
+			"To send them, run once with --start-over. Otherwise put `from` back, or bill what Stripe lacks of them yourself and settle this. "+
+			"Starting over sends no window that is 45 days old", count, stamp(first), stamp(last))
 	}
 	return tx.Relist(skipped, findings)
+}
+
+// settleSkipped has the windows of each settled finding neither listed nor sent again.
+func (r *Receiver) settleSkipped(tx *outbox.Tx) error {
+	for key := range r.mapping.Settled {
+		var first, last int64
+		if _, err := fmt.Sscanf(key, skippedKey, &first, &last); err != nil {
+			continue
+		}
+		if err := tx.SettleSkipped(time.Unix(first, 0), time.Unix(last, 0)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

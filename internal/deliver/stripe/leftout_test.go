@@ -119,17 +119,43 @@ func TestBug5043WindowsThatFromSkippedAreListedOnceItIncludesThem(t *testing.T) 
 	})
 }
 
-func TestBug5043AWaitingEventThatFromDroppedStaysListed(t *testing.T) {
+func TestBug5523AWaitingEventIsSentOnceFromIsPutBack(t *testing.T) {
+	for away, want := range map[time.Duration]string{time.Hour: "5", oldestEvent + 2*day: "0"} {
+		simulate(t, func(r *rig) {
+			r.fake.Inject = func(string) stripefake.Fault { return stripefake.Reject }
+			r.bill("acme", tokens("small", 5))
+			r.expect("tokens", "0", rejected)
+			r.fake.Inject = nil
+			r.writeMapping(usualMapping + "from: 2001-01-01")
+			r.expect("tokens", "0")
+			time.Sleep(away)
+			r.expect("tokens", "0")
+			r.writeMapping(usualMapping)
+			r.expect("tokens", want)
+			r.startOver()
+			r.expect("tokens", want)
+		})
+	}
+}
+
+func TestBug5520SettledWindowsAreNeitherSentNorListedAgain(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.fake.Inject = func(string) stripefake.Fault { return stripefake.Reject }
-		r.bill("acme", tokens("small", 5))
-		r.expect("tokens", "0", rejected)
-		r.fake.Inject = nil
 		r.writeMapping(usualMapping + "from: 2001-01-01")
+		r.bill("acme", tokens("small", 7))
+		r.settle()
+		r.bill("acme", tokens("small", 5000))
 		r.expect("tokens", "0")
-		r.writeMapping(usualMapping)
-		r.expect("tokens", "0", skipped)
+		later := usualMapping + "from: " + stamp(r.rows[1].Start.Std()) + "\n"
+		r.writeMapping(later)
+		settled := "settled: " + r.expect("tokens", "0", skipped)[0].Key
+		r.writeMapping(later + settled)
+		r.expect("tokens", "0")
+
+		r.writeMapping(usualMapping + settled)
+		r.mentions(r.expect("tokens", "0", skipped), "the 1 from "+stamp(r.rows[0].Start.Std()))
 		r.startOver()
-		r.expect("tokens", "0", skipped)
+		if r.settle(); r.fake.Invoiced("cus_acme", "tokens").Cmp(big.NewRat(7, 1)) != 0 {
+			t.Errorf("%v is invoiced", r.fake.Invoiced("cus_acme", "tokens"))
+		}
 	})
 }

@@ -42,7 +42,7 @@ func (r *Receiver) screen(tx *outbox.Tx, events []outbox.Event) (left []outbox.E
 		case e.Tried == 0 && r.isFreeUsage(&e):
 			err = tx.Remove(&e)
 		case e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
-			err = tx.Skip(&e)
+			err = r.setAside(tx, &e)
 		case e.Customer != earlier:
 			left, err = append(left, e), tx.Save(&e)
 		default:

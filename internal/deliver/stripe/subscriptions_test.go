@@ -115,3 +115,36 @@ func TestBug5045ANewSubscriptionsUsageIsNotMissedOnTheOldOnesInvoice(t *testing.
 		})
 	}
 }
+
+func TestBug5522AnEarlierSubscriptionOfTheSameDatesEndsNoCheckOfItsSuccessor(t *testing.T) {
+	simulate(t, func(r *rig) {
+		changed, end := time.Now().Truncate(time.Second), time.Date(2000, 1, 25, 0, 0, 0, 0, time.UTC)
+		old := stripefake.Customer{ID: "cus_acme", Began: end.AddDate(-1, 0, 0), Ended: changed.Add(2 * time.Second)}
+		customer := stripefake.Customer{ID: old.ID, Began: end, ShortFirst: end.Sub(changed), Earlier: &old, NoLastInvoice: true}
+		r.fake.AddCustomer(customer)
+		time.Sleep(time.Hour)
+		r.bill("acme", tokens("small", 1000))
+		r.settle()
+		time.Sleep(2 * day)
+		r.settle()
+		customer.Ended = time.Now().Truncate(time.Second)
+		r.fake.AddCustomer(customer)
+		time.Sleep(30 * day)
+		r.expect("tokens", "1000", invoiceDiffers) // the fake counts what a last invoice would have had
+	})
+}
+
+func TestBug5524LateUsageOfAPausedSubscriptionsTrialIsNotCharged(t *testing.T) {
+	simulate(t, func(r *rig) {
+		trialEnd := time.Now().Add(time.Hour)
+		customer := paying(stripefake.Customer{Began: trialEnd, TrialFor: 14 * day, Paused: true})
+		r.bill("acme", tokens("small", 0))
+		r.settle()
+		time.Sleep(2 * time.Hour)
+		customer.Added = map[string]time.Time{"tokens": time.Now()}
+		r.fake.AddCustomer(customer)
+		time.Sleep(time.Minute)
+		r.adjust("acme", tokens("small", 1), r.rows[0].Start, tokens("small", 9000))
+		r.expect("tokens", "1", earlierTrial)
+	})
+}

@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func trialIn(all []account.Subscription, meterID string, window account.Period) 
 // latest trial, and only its present prices.
 func mayHideTrial(all []account.Subscription, meterID string, at time.Time) bool {
 	doubtful := func(s account.Subscription) bool {
-		return s.MeterID == meterID && (s.BeforeTrial.Has(at) || s.Trial.Has(at))
+		return cmp.Or(s.MeterID, s.IdleMeterID) == meterID && (s.BeforeTrial.Has(at) || s.Trial.Has(at))
 	}
 	return slices.ContainsFunc(all, doubtful) && !anyOf(all, account.Subscription.SurelyPays, meterID, at)
 }

@@ -21,10 +21,11 @@ func (p Period) Overlaps(other Period) bool {
 }
 
 // Subscription says when a customer is invoiced for one meter. It stands for one item of a subscription of Stripe's.
-// A subscription that makes no invoices, or has no metered item, is Idle and has only its Trial.
+// A subscription that makes no invoices, or has no metered item, is Idle and has only its Trial and IdleMeterID.
 type Subscription struct {
 	Idle              bool
 	MeterID           string
+	IdleMeterID       string    // of one of an Idle subscription's prices
 	Started           time.Time // the subscription's start. Stripe does not show whether it had the meter from then until Began.
 	Began             time.Time // of the item's present price; earlier usage that is sent now is on no invoice
 	Repriced          time.Time // when any metered price of the subscription last began, if that was after the subscription did
@@ -114,7 +115,7 @@ func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 	if s.TrialEnd != 0 {
 		idle = []Subscription{{Idle: true, Trial: trial}}
 	}
-	if s.Items == nil || slices.Contains(uninvoiced, s.Status) {
+	if s.Items == nil {
 		return idle
 	}
 	var latestInvoice string
@@ -128,6 +129,12 @@ func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 	var repriced time.Time
 	for _, item := range s.Items.Data {
 		if item.Price == nil || item.Price.Recurring == nil || item.Price.Recurring.Meter == "" {
+			continue
+		}
+		if slices.Contains(uninvoiced, s.Status) {
+			if idle != nil {
+				all = append(all, Subscription{Idle: true, IdleMeterID: item.Price.Recurring.Meter, Trial: trial})
+			}
 			continue
 		}
 		a.prices.Store(item.Price.ID, item.Price)

@@ -56,7 +56,7 @@ func (t *Tx) ChangedThrough(tenant string) (time.Time, error) {
 const (
 	skipped = iota
 	awaited // delivery has started over, and has not skipped it again
-	dropped // an event of it was removed, which starting over would not make again
+	settled // a person has billed what was skipped
 )
 
 // NoteSkipped records that a row of a window is passed over, and is not finished.
@@ -64,12 +64,15 @@ func (t *Tx) NoteSkipped(start event.Time) error {
 	return t.exec("INSERT INTO stripe_skipped VALUES (?1, ?2) ON CONFLICT DO UPDATE SET fate = ?2 WHERE fate = ?3", int64(start), skipped, awaited)
 }
 
-// Skip removes an event for which the mapping's `from` has become too late.
-func (t *Tx) Skip(e *Event) error {
-	if err := t.exec("INSERT OR REPLACE INTO stripe_skipped VALUES (?, ?)", int64(e.WindowStart), dropped); err != nil {
-		return err
-	}
-	return t.Remove(e)
+// SettleSkipped takes the starts of the first and the last window that a person has billed.
+func (t *Tx) SettleSkipped(first, last time.Time) error {
+	return t.exec("UPDATE stripe_skipped SET fate = ?1 WHERE window_start BETWEEN ?2 AND ?3 AND fate <> ?1", settled, first.UnixMicro(), last.UnixMicro())
+}
+
+// SettledWindows returns the starts of the windows that SettleSkipped has been given, between two starts.
+func (t *Tx) SettledWindows(first, last event.Time) ([]event.Time, error) {
+	const query = "SELECT window_start FROM stripe_skipped WHERE fate = ? AND window_start BETWEEN ? AND ? ORDER BY window_start"
+	return state.QueryAll(t.ctx, t.tx, func(start *event.Time) []any { return []any{start} }, query, settled, int64(first), int64(last))
 }
 
 // AwaitSkipped says that the stream begins again.
@@ -83,10 +86,10 @@ func (t *Tx) EndSkipped(start, end event.Time) error {
 	return t.exec(forget, int64(start), awaited, end.Std().Unix())
 }
 
-// SkippedSince counts the skipped windows that start at some time or later, and returns the starts of the first and the last.
+// SkippedSince counts the skipped windows that are not settled and start at some time or later, and returns the starts of the first and the last.
 func (t *Tx) SkippedSince(from time.Time) (count int, first, last time.Time, err error) {
-	const query = "SELECT count(*), coalesce(min(window_start), 0), coalesce(max(window_start), 0) FROM stripe_skipped WHERE window_start >= ?"
+	const query = "SELECT count(*), coalesce(min(window_start), 0), coalesce(max(window_start), 0) FROM stripe_skipped WHERE window_start >= ? AND fate <> ?"
 	var starts [2]int64
-	_, err = t.scan([]any{&count, &starts[0], &starts[1]}, query, from.UnixMicro())
+	_, err = t.scan([]any{&count, &starts[0], &starts[1]}, query, from.UnixMicro(), settled)
 	return count, time.UnixMicro(starts[0]), time.UnixMicro(starts[1]), err
 }
