@@ -157,3 +157,40 @@ func TestARefusedHistoryNamesItsChange(t *testing.T) {
 		}
 	})
 }
+
+// A client sends a change twice after an outage, a refusal or a lost reply.
+func TestBug5423NoChangeOfThePresentRunIsOutdated(t *testing.T) {
+	for _, resizes := range []int{20, 31, 32, 33, 40, 300} {
+		for _, firstAs := range []string{"history", "changes"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newService(t, func() error { return nil })
+				var queue []tracker.Change
+				var want []int
+				for _, take := range []tracker.Step{tracker.Start, tracker.Wake} {
+					queue = append(queue, happen(0, take, 1))
+					for size := range resizes {
+						queue = append(queue, happen(0, tracker.Resize, int64(2+size)))
+					}
+					if take == tracker.Start {
+						queue = append(queue, happen(0, tracker.Hibernate, 0))
+						for i := range queue {
+							want = append(want, i+1)
+						}
+					}
+				}
+				post := func() Reply {
+					return testkit.Must(s.Changes(t.Context(), requestWith("a", object{"seq": 1, "changes": queue})))
+				}
+				if firstAs == "history" {
+					testkit.Must(s.Start(t.Context(), startWith("a", queue)))
+				} else {
+					testkit.Must(s.Start(t.Context(), startWith("a", nil)))
+					post()
+				}
+				if got := post().Outdated; !slices.Equal(got, want) {
+					t.Errorf("with %d resizes that were first sent as %s, the first %d changes are outdated, not %v", resizes, firstAs, len(want), got)
+				}
+			})
+		}
+	}
+}

@@ -93,6 +93,9 @@ type Core struct {
 func NewCore(cfg Config, now Now) *Core {
 	list := cfg.List()
 	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, boot: list.Boot, table: newTable()}
+	if !cfg.Paced {
+		c.trimmedRuns = trimmedRuns{}
+	}
 	c.sweeps.period = cfg.Lease / 3
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
 	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch, lastSaved: list.LastSaved}

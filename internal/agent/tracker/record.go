@@ -134,20 +134,6 @@ func (c *Core) mayBeSaved(p *Pending) bool {
 	return has != nil && (has(p.id) || slices.ContainsFunc(p.former, func(former event.FormerID) bool { return has(former.ID) }))
 }
 
-// IsOutdated takes a change that is Done and was not refused. It reports whether the change is an old take, resize or stop
-// that was given again, and says nothing of its sandbox's present state. In a history, such a change would pass for the latest.
-func (c *Core) IsOutdated(p *Pending) bool {
-	if p.step == Meter || p.sandbox != nil {
-		return false
-	}
-	s := c.get(p.name())
-	if s == nil {
-		return true
-	}
-	from, _ := s.around(tagOf(p.id))
-	return len(from) == 0 || len(takesAndStops(from[1:])) > 0
-}
-
 // Replay queues a part of the history, whose changes have passed CheckKept.
 func (c *Core) Replay(given []Change) []*Pending {
 	given = c.byOwnUptimes(given)

@@ -23,6 +23,8 @@ type table struct {
 	stopped   queue[*sandbox] // oldest first; some may be running again
 	terms     termsTable
 	running   int
+
+	trimmedRuns trimmedRuns
 }
 
 func newTable() table { return table{sandboxes: map[uint64]*sandbox{}, terms: termsTable{}} }
@@ -118,6 +120,7 @@ func (t *table) trim(s *sandbox) {
 	life, ran := inOrder(s.changes), false
 	for len(life) > keptChanges || len(life) > 1 && life[0].kind.IsStop() {
 		t.terms.release(life[0].terms)
+		t.trimmedRuns.note(s, life[0])
 		life, ran = life[1:], life[0].runsAfter(ran)
 	}
 	kept := make([]known, len(life))
@@ -126,6 +129,7 @@ func (t *table) trim(s *sandbox) {
 	}
 	kept[0].flags &^= keepsSizes | keepsDimensions
 	if ran && kept[0].kind == event.Renew { // it now stands for the take of its run
+		t.trimmedRuns.note(s, &kept[0])
 		kept[0].kind = event.Wake
 	}
 	s.changes, s.trimmed = kept, true
@@ -140,6 +144,7 @@ func (t *table) forgetStopped() {
 		for len(s.changes) > 0 {
 			t.remove(s, 0)
 		}
+		delete(t.trimmedRuns, s)
 		if key := maphash.Comparable(hashSeed, s.name()); t.sandboxes[key] == s {
 			delete(t.sandboxes, key)
 		}
