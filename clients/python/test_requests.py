@@ -1,6 +1,7 @@
 """The requests that the client makes, with a stand-in for the servers. Run by internal/testing/e2e/kittest."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import threading
@@ -219,6 +220,29 @@ class RequestsTest(unittest.TestCase):
         with self.assertLogs("plimsoll"), mock.patch.object(agent, "tracker_call", side_effect=KeyError), self.assertRaises(Error) as failure:
             tracker.record(start_of(NAME), 60)
         self.assertEqual(failure.exception.code, "internal")
+
+    def test_bug_5424_many_refusals_do_not_each_cost_a_whole_request(self) -> None:
+        queued = threading.Event()
+
+        class Refusing(FakeAgent):
+            def tracker_call(self, method: str, path: str, body: dict[str, Any], *more: object) -> dict[str, Any]:
+                changes = body.get("changes", [])
+                if changes:
+                    queued.wait(60)
+                reply = super().tracker_call(method, path, body)
+                if refused := [number for number, change in enumerate(changes, 1) if change["tenant"] == "bad"]:
+                    raise Error("invalid", f"reason {changes[refused[0] - 1]['sandbox']}", refused)
+                return reply
+
+        tracker = self.track(agent := Refusing())
+        with self.assertLogs("plimsoll") as logs:
+            for number in range(200):
+                with contextlib.suppress(TimeoutError):
+                    tracker.record(start_of(Name("bad" if number % 2 else "t", str(number))), 0)
+            queued.set()
+            tracker.close(None)
+        self.assertEqual([line.split()[-1] for line in logs.output], [str(number) for number in range(1, 200, 2)])
+        self.assertLessEqual(len(agent.sent("changes")), 2 * 200)
 
 
 if __name__ == "__main__":

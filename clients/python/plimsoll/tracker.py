@@ -334,20 +334,32 @@ class Tracker:
 
     def _post_changes(self, entries: list[Entry]) -> None:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""
-        while entries:
-            try:
-                finished, reply = entries, self._call("POST", "/changes", {"changes": [self._as_sent(entry) for entry in entries]})
-            except Error as failure:
-                if not failure.changes:
-                    raise
-                finished, reply = _refused(entries, failure), {}
-                finished[0].refusal = failure
+        while entries := [entry for entry in entries if entry.queued]:
+            reply = self._offer(entries)
+            if isinstance(reply, Error):
+                for number in reply.changes[1:]:  # an error gives only the first one's reason
+                    self._offer([entries[number - 1]])
+                continue
             for number in reply.get("outdated", ()):
                 entries[number - 1].outdated = True
-            with self._changed:
-                self._outbox.settle(finished, _stopped(reply), time.monotonic())
-                self._changed.notify_all()
-            entries = [entry for entry in entries if entry.queued]
+            self._settle(entries, _stopped(reply))
+
+    def _offer(self, entries: list[Entry]) -> dict[str, Any] | Error:
+        """Returns the reply or the refusal. Only the first change that is refused leaves the queue."""
+        try:
+            return self._call("POST", "/changes", {"changes": [self._as_sent(entry) for entry in entries]})
+        except Error as failure:
+            if not failure.changes:
+                raise
+            refused = _refused(entries, failure)
+            refused[0].refusal = failure
+            self._settle(refused, set())
+            return failure
+
+    def _settle(self, entries: list[Entry], stopped: set[Name]) -> None:
+        with self._changed:
+            self._outbox.settle(entries, stopped, time.monotonic())
+            self._changed.notify_all()
 
     def _dated(self, at: datetime, uptime: Uptime | None) -> dict[str, Any]:
         """With no uptime, an answer from the agent's absence would be marked as guessed."""

@@ -120,20 +120,33 @@ export class Sender {
   }
 
   async #postBatch(batch: Entry[]): Promise<void> {
-    let finished = batch;
-    let reply: TrackerReply = {};
-    try {
-      reply = await this.#post("/changes", { changes: batch.map((entry) => this.#asSent(entry)) });
-    } catch (caught) {
-      const failure = failureOf(caught);
-      const refused = this.#refused(batch, failure);
-      refused.refusal = failure;
-      finished = [refused];
+    const reply = await this.#offer(batch);
+    if (reply instanceof PlimsollError) {
+      // An error gives only the first one's reason.
+      for (const number of reply.changes.slice(1)) await this.#offer(batch.slice(number - 1, number));
+      return;
     }
     const outdated = new Set(reply.outdated);
     for (const [index, entry] of batch.entries()) entry.outdated = outdated.has(index + 1);
-    this.#outbox.settle(finished, stoppedIn(reply), performance.now());
-    for (const entry of finished) this.#options.onSettled(entry);
+    this.#settle(batch, stoppedIn(reply));
+  }
+
+  /** Returns the reply or the refusal. Only the first change that is refused leaves the queue. */
+  async #offer(entries: Entry[]): Promise<TrackerReply | PlimsollError> {
+    try {
+      return await this.#post("/changes", { changes: entries.map((entry) => this.#asSent(entry)) });
+    } catch (caught) {
+      const failure = failureOf(caught);
+      const refused = this.#refused(entries, failure);
+      refused.refusal = failure;
+      this.#settle([refused], []);
+      return failure;
+    }
+  }
+
+  #settle(entries: Entry[], stopped: Key[]): void {
+    this.#outbox.settle(entries, stopped, performance.now());
+    for (const entry of entries) this.#options.onSettled(entry);
   }
 
   async postAnswers(round: Round): Promise<void> {

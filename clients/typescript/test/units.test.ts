@@ -548,3 +548,21 @@ test("bug 2243: a search with only an end fails after retention", async (t) => {
   const cell = new Cell([`127.0.0.1:${(server.address() as AddressInfo).port}`]);
   await assert.rejects(cell.search({ to: new Date() }).next(), { code: "cursor_expired" });
 });
+
+test("bug 5424: many refusals do not each cost a whole request", async (t) => {
+  let sent = 0;
+  const agent = fakeAgent(t, ({ changes = [] }) => {
+    sent += changes.length;
+    const refused = changes.flatMap(({ sandbox }, index) => (Number(sandbox) % 2 ? [index + 1] : []));
+    if (refused[0]) throw new PlimsollError("invalid", `${changes[refused[0] - 1]?.sandbox}`, { changes: refused });
+  });
+  const tracker = await Tracker.start(agent, { running: [], logger: { warn() {}, error() {} } });
+  const numbers = Array.from({ length: 200 }, (_, number) => number);
+  const answers = await Promise.all(numbers.map((n) => tracker.record(changeAt(`${n}`, "start", 1n)).catch(({ message }) => message)));
+  await tracker.close();
+  assert.deepEqual(
+    answers,
+    numbers.map((n) => (n % 2 ? `${n}` : undefined)),
+  );
+  assert.ok(sent <= 2 * numbers.length, `${sent} changes were sent`);
+});
