@@ -93,7 +93,8 @@ async function carryOut(change: Change): Promise<void> {
   try {
     await tracker.record(change); // anything but a refusal is retried
   } catch (refusal) {
-    if (refusal instanceof PlimsollError && refusal.code === "fenced") {
+    if (!(refusal instanceof PlimsollError) || refusal.code === "closed") throw refusal; // the change stays for the next history
+    if (refusal.code === "fenced") {
       console.error(`a newer daemon has taken over: ${refusal.message}`);
       process.exit(1);
     }

@@ -14,7 +14,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any, cast
 from unittest import mock
 
-from plimsoll import Agent, Biller, Cell, Change, Error, Name, Size, Tracker, now
+from plimsoll import Agent, Biller, Cell, Change, Error, Name, Size, Stopped, Tracker, now
 
 NAME = Name("t", "0")
 
@@ -243,6 +243,21 @@ class RequestsTest(unittest.TestCase):
             tracker.close(None)
         self.assertEqual([line.split()[-1] for line in logs.output], [str(number) for number in range(1, 200, 2)])
         self.assertLessEqual(len(agent.sent("changes")), 2 * 200)
+
+    def test_bug_5422_a_change_that_waits_at_the_close_is_not_refused(self) -> None:
+        tracker, tried = Tracker(agent := FakeAgent(), running=[]), threading.Event()
+
+        def away(*args: object) -> None:
+            tried.set()
+            raise Error("unavailable", "away")
+
+        with mock.patch("plimsoll.tracker._log"), mock.patch.object(agent, "tracker_call", away), ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(tracker.record, start_of(NAME))
+            self.assertTrue(tried.wait(60))
+            self.assertRaises(TimeoutError, tracker.close, 0)
+            for failure in waiting.exception(), pool.submit(tracker.record, start_of(NAME)).exception():
+                self.assertNotIsInstance(failure, Error)
+                self.assertIsInstance(failure, Stopped)
 
 
 if __name__ == "__main__":

@@ -5,10 +5,10 @@ from .biller import Biller, BillsPage, BillWindow, PassedHost, Setback
 from .cell import Cell, Page, Window
 from .change import Change, Size, Step, Uptime, now
 from .events import Event, Name, Sandbox
-from .tracker import Tracker
+from .tracker import Stopped, Tracker
 from .transport import Error, tls_context
 
 __all__ = [
     "Agent", "BillWindow", "Biller", "BillsPage", "Cell", "Change", "Error", "Event", "Name", "Page", "PassedHost", "Sandbox",
-    "Setback", "Size", "Step", "Tracker", "Uptime", "Window", "now", "tls_context",
+    "Setback", "Size", "Step", "Stopped", "Tracker", "Uptime", "Window", "now", "tls_context",
 ]

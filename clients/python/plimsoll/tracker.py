@@ -37,6 +37,10 @@ _HOPELESS = ("not_found", "too_large", "invalid", "id_conflict", "taken", "forbi
 _Item = TypeVar("_Item")
 
 
+class Stopped(Exception):
+    """The Tracker is closed, or has failed. This is no refusal: the change may have been saved, and belongs in the next Tracker's history."""
+
+
 class Tracker:
     """Has the agent renew the sandboxes that run, and save their changes in order through any outage. Its methods
     may be called from any thread, but only in the process that made it.
@@ -83,7 +87,7 @@ class Tracker:
         self._started = False  # the agent's present process has the history
         self._resumes = False  # some process of the agent has had it
         self._problem: Error | None = None  # why nothing is being saved
-        self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
+        self._ending: Exception = Stopped("the tracker is closed")  # what calls raise once it has stopped
         self._draining = False  # no more renews fall due
 
         try:
@@ -111,8 +115,9 @@ class Tracker:
     def record(self, change: Change, timeout: float | None = None) -> None:
         """Saves a change. Give each sandbox's changes in order, as soon as they have happened.
 
-        Error is a refusal, and changes nothing. After TimeoutError, which says what the change waits for, it stays in the
-        queue and is saved when the agent can. One that grows too old for the journal in the queue still takes effect,
+        After Stopped, or Error with the code "fenced", give the change to the next Tracker.
+        Any other Error is a refusal, and changes nothing. After TimeoutError, which says what the change waits for, it stays
+        in the queue and is saved when the agent can. One that grows too old for the journal in the queue still takes effect,
         and is an Error only if its meters could not be told from a retry.
         """
         if os.getpid() != self._pid:
@@ -124,7 +129,7 @@ class Tracker:
             raise
         with self._changed:
             if self._closed.is_set():
-                raise Error(self._ending.code, str(self._ending))
+                raise self._ending_anew()
             entry = self._outbox.record(self._with_uptime(change), time.monotonic(), datetime.now(UTC))
             self._changed.notify_all()
             self._await(lambda: not entry.queued, timeout)
@@ -153,6 +158,10 @@ class Tracker:
             self._closed.set()
             self._changed.notify_all()
 
+    def _ending_anew(self) -> Exception:
+        """Each caller needs its own, as raising one adds to its traceback."""
+        return Error(self._ending.code, str(self._ending)) if isinstance(self._ending, Error) else Stopped(str(self._ending))
+
     def _problem_is(self, *codes: str) -> bool:
         return self._problem is not None and self._problem.code in codes
 
@@ -161,7 +170,7 @@ class Tracker:
         if not self._changed.wait_for(lambda: done() or self._closed.is_set(), timeout):
             raise TimeoutError(f"not saved yet: {self._problem or 'the agent has not answered'}")
         if not done():
-            raise Error(self._ending.code, str(self._ending))
+            raise self._ending_anew()
 
     def _note(self, problem: Error | None) -> None:
         """Logs first, since a caller that the problem wakes may end the process."""
@@ -177,7 +186,7 @@ class Tracker:
             work()
         except BaseException as failure:
             _log.exception("this tracker has stopped for good")
-            self._ending = Error("internal", f"the tracker has stopped, and must be made again: {failure!r}")
+            self._ending = Stopped(f"the tracker has failed, and must be made again: {failure!r}")
             self._stop()
 
     def _ask(self) -> None:
