@@ -217,9 +217,8 @@ class RequestsTest(unittest.TestCase):
 
     def test_bug_5420_a_failure_of_a_thread_fails_every_call(self) -> None:
         tracker = Tracker(agent := FakeAgent(), running=[])
-        with self.assertLogs("plimsoll"), mock.patch.object(agent, "tracker_call", side_effect=KeyError), self.assertRaises(Error) as failure:
+        with self.assertLogs("plimsoll"), mock.patch.object(agent, "tracker_call", side_effect=KeyError), self.assertRaisesRegex(Stopped, "KeyError"):
             tracker.record(start_of(NAME), 60)
-        self.assertEqual(failure.exception.code, "internal")
 
     def test_bug_5424_many_refusals_do_not_each_cost_a_whole_request(self) -> None:
         queued = threading.Event()
