@@ -15,6 +15,7 @@ from typing import Any, cast
 from unittest import mock
 
 from plimsoll import Agent, Biller, Cell, Change, Error, Name, Size, Stopped, Tracker, now
+from plimsoll.transport import Line
 
 NAME = Name("t", "0")
 
@@ -29,7 +30,7 @@ class FakeAgent(Agent):
         self.bodies: list[dict[str, Any]] = []
         self.heard_no = threading.Event()
 
-    def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
         self.bodies.append(body)
         if body.get("missing"):
             self.heard_no.set()
@@ -86,7 +87,7 @@ class RequestsTest(unittest.TestCase):
         tries: list[datetime] = []
 
         class Late(FakeAgent):
-            def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+            def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
                 tries.append(datetime.now(UTC))
                 if len(tries) < 4:
                     raise Error("unavailable", "away")
@@ -224,7 +225,7 @@ class RequestsTest(unittest.TestCase):
         queued = threading.Event()
 
         class Refusing(FakeAgent):
-            def tracker_call(self, method: str, path: str, body: dict[str, Any], *more: object) -> dict[str, Any]:
+            def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
                 changes = body.get("changes", [])
                 if changes:
                     queued.wait(60)

@@ -16,6 +16,7 @@ from typing import Any
 from unittest import mock
 
 from plimsoll import Agent, Cell, Change, Error, Name, Size, Step, Tracker
+from plimsoll.transport import Line
 from plimsoll.events import micros
 from plimsoll.transport import call
 
@@ -35,10 +36,10 @@ class RefusingAgent(Agent):
 
     refusal: Error | None = None
 
-    def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
         if self.refusal:
             raise self.refusal
-        return super().tracker_call(method, path, body)
+        return super().tracker_call(method, path, body, line)
 
 
 class TrackerTest(unittest.TestCase):

@@ -1,15 +1,18 @@
 """The client against servers that answer early or never. Run by internal/testing/e2e/kittest."""
 
 import json
+import socket
 import tempfile
 import threading
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
 from socketserver import UnixStreamServer
+from typing import cast
 from unittest import mock
 
-from plimsoll import Agent, Biller, Cell, Error
+from plimsoll import Agent, Biller, Cell, Error, Tracker
 
 
 class TransportTest(unittest.TestCase):
@@ -50,6 +53,29 @@ class TransportTest(unittest.TestCase):
                 serving.start()
                 self.assertEqual(self.code_of(lambda: Agent(folder).append([{"type": "usage", "tenant": "t" * 2**24}])), code)
                 serving.join()
+
+    def test_bug_5421_a_start_that_is_given_up_has_hung_up(self) -> None:
+        arrived = threading.Event()
+
+        def give_up(*args: object) -> None:
+            tracker = cast(Tracker, args[0])
+            while not arrived.is_set():
+                tracker._changed.wait(0.01)
+            raise TimeoutError
+
+        with tempfile.TemporaryDirectory() as folder, socket.socket(socket.AF_UNIX) as server, ThreadPoolExecutor(1) as pool:
+            server.bind(f"{folder}/agent.sock")
+            server.listen()
+            with mock.patch.object(Tracker, "_await_start", give_up):
+                start = pool.submit(Tracker, Agent(folder), running=[])
+                connection, _ = server.accept()
+                with connection:
+                    self.assertEqual(connection.recv(3), b"PUT")
+                    arrived.set()
+                    self.assertIsInstance(start.exception(), TimeoutError)
+                    connection.setblocking(False)
+                    while connection.recv(1 << 16):  # it raises BlockingIOError if the connection is still open
+                        pass
 
 
 if __name__ == "__main__":

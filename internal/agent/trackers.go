@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (
@@ -134,6 +135,7 @@ func (s *server) trackerHandler(serve func(*hosted.Service, context.Context, hos
 		}
 		reply, err := serve(service, s.appends, hosted.Request{
 			Token: token, Body: whole, Gone: r.Context().Done(), DatesMissing: r.Header.Get("Plimsoll-Missing") == "dated",
+			HasHungUp: func() bool { return link.HasHungUp(r) },
 		})
 		if err == nil {
 			httpapi.Reply(w, reply)

@@ -6,7 +6,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from .events import Event, Found, Listing, Sandbox, Saved, micros
-from .transport import call
+from .transport import Line, call
 
 _TRACKER_HEADERS = {"Plimsoll-Missing": "dated"}  # a Tracker dates each no after the asking
 
@@ -50,7 +50,7 @@ class Agent:
         listing: Listing = call(self._address, self._tls, "GET", "/v1/sandboxes")[0]
         return listing
 
-    def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
         """Makes one of a Tracker's requests, to a path under /v1/trackers/."""
-        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, _TRACKER_HEADERS, timeout=30)[0]
+        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, _TRACKER_HEADERS, timeout=30, line=line)[0]
         return reply

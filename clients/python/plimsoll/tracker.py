@@ -19,7 +19,7 @@ from .change import Change, Uptime
 from .clocks import Clocks
 from .events import Name, micros
 from .outbox import Entry, Outbox, Round, name_json
-from .transport import RETRY_PAUSE, Error
+from .transport import RETRY_PAUSE, Error, Line
 
 _log = logging.getLogger("plimsoll")
 
@@ -76,6 +76,7 @@ class Tracker:
         self._query = f"?{urlencode({'name': name})}" if name else ""
         self._seq = itertools.count(1)
         self._closed = threading.Event()
+        self._line = Line()
         self._agent_boot_id: str | None = None  # that of the agent's kernel, once the agent has answered
         self._max_late_ms = _DEFAULT_MAX_LATE_MS  # likewise
 
@@ -156,6 +157,7 @@ class Tracker:
     def _stop(self) -> None:
         with self._changed:
             self._closed.set()
+            self._line.hang_up()  # or a start that was given up could yet fence the next tracker
             self._changed.notify_all()
 
     def _ending_anew(self) -> Exception:
@@ -339,7 +341,7 @@ class Tracker:
     def _call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         if self._closed.is_set():
             raise Error("closed", "the tracker is closed")
-        return self._agent.tracker_call(method, self._token + path + self._query, body | ({"seq": next(self._seq)} if path else {}))
+        return self._agent.tracker_call(method, self._token + path + self._query, body | ({"seq": next(self._seq)} if path else {}), self._line)
 
     def _post_changes(self, entries: list[Entry]) -> None:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""

@@ -8,8 +8,9 @@ import os
 import socket
 import ssl
 import sys
+import threading
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -31,6 +32,33 @@ class Error(Exception):
         super().__init__(message)
         self.code = code
         self.changes = changes
+
+
+class Line:
+    """Carries one call at a time, and lets another thread hang up for good. The server then knows that nobody waits for its answer."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._socket: socket.socket | None = None
+        self._hung_up = False
+
+    @contextlib.contextmanager
+    def carrying(self, sock: socket.socket) -> Iterator[None]:
+        with self._lock:
+            if self._hung_up:
+                raise ConnectionAbortedError("the call was ended")
+            self._socket = sock
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._socket = None
+
+    def hang_up(self) -> None:
+        with self._lock, contextlib.suppress(OSError):
+            self._hung_up = True
+            if self._socket:
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # an SSLSocket's own would drop TLS under the calling thread
 
 
 class Rotation:
@@ -104,7 +132,7 @@ def _connection(address: str, tls: ssl.SSLContext | None, timeout: float) -> htt
 
 def call(
     address: str, tls: ssl.SSLContext | None, method: str, path: str, body: object = None,
-    headers: dict[str, str] | None = None, timeout: float = 10, cell: str = "",
+    headers: dict[str, str] | None = None, timeout: float = 10, cell: str = "", line: Line | None = None,
 ) -> tuple[Any, http.client.HTTPMessage]:
     """Returns the reply and its headers, or raises Error. cell is the name of the cell that must answer, if any."""
     connection = _connection(address, tls, timeout)
@@ -116,10 +144,11 @@ def call(
         chain = _peer_chain(connection.sock) if revocations else []
         if revocations:
             revocations.check(chain)
-        # A server may refuse a body and close before all of it is sent. Its refusal can still be read.
-        with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-            connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
-        response = connection.getresponse()
+        with line.carrying(connection.sock) if line else contextlib.nullcontext():
+            # A server may refuse a body and close before all of it is sent. Its refusal can still be read.
+            with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
+            response = connection.getresponse()
         text = response.read()
         if revocations:  # a poll can outlast a revocation
             revocations.check(chain)

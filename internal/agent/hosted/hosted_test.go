@@ -50,6 +50,17 @@ func TestTheRequestOfADaemonThatHasDiedFencesNobody(t *testing.T) {
 	testkit.Check(t, s.Check("live", false))
 }
 
+func TestBug5421AStartFencesNobodyOnceItsConnectionIsClosed(t *testing.T) {
+	s := newService(t, func() error { return nil })
+	testkit.Must(s.Start(t.Context(), request("live", `{"running":[]}`)))
+	abandoned := request("abandoned", `{"running":[]}`)
+	abandoned.Gone, abandoned.HasHungUp = make(chan struct{}), func() bool { return true }
+	if _, err := s.Start(t.Context(), abandoned); cell.CodeOf(err) != cell.Unavailable {
+		t.Errorf("the error is %v", err)
+	}
+	testkit.Check(t, s.Check("live", false))
+}
+
 func TestAtLevel1NoRequestKeepsItsToken(t *testing.T) {
 	refusal := cell.Errorf(cell.Level, "too low")
 	s := newService(t, func() error { return refusal })

@@ -32,6 +32,8 @@ type Request struct {
 	Token string
 	Body  Body
 	Gone  <-chan struct{} // is closed once nobody waits for the answer; may be nil
+	// HasHungUp says the same with no delay. It may be nil.
+	HasHungUp func() bool
 	// DatesMissing says that the client sends its noes apart, with a time from after the asking.
 	DatesMissing bool
 }
@@ -41,7 +43,7 @@ func (in Request) isGone() bool {
 	case <-in.Gone:
 		return true
 	default:
-		return false
+		return in.HasHungUp != nil && in.HasHungUp()
 	}
 }
 

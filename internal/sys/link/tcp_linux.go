@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,7 +53,7 @@ func control(socket net.Conn, do func(fd int) error) error {
 		return control(s.Conn, do)
 	case *gatedConn:
 		return control(s.Conn, do)
-	case *net.TCPConn:
+	case syscall.Conn:
 		raw, err := s.SyscallConn()
 		if err != nil {
 			return err
