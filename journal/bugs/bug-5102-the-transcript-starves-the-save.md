@@ -18,4 +18,4 @@
 
 **Cost.** On SQLite, the transcript goes a fifth slower during a save.
 
-**Tests.** `TestBug5102TheTranscriptLeavesAStreamForASave`, `TestBug5102ASaveGetsItsTurnOnTheOnlyStream` and `TestBug5102ATranscriptThatCannotBeUsedIsNotWritten`.
+**Tests.** `TestBug5102SavesDoNotQueueBeforeASlowDatabase`, `TestBug5102TheTranscriptLeavesAStreamForASave`, `TestBug5102ASaveGetsItsTurnOnTheOnlyStream` and `TestBug5102ATranscriptThatCannotBeUsedIsNotWritten`.
