@@ -107,12 +107,15 @@ func (p *pass) paceBacklogs(ctx context.Context, w *writer, intake *core.Intake)
 		if allowed := a.next(folded, steps); allowed != nil {
 			p.pace.allowed.Store(&allowed)
 		}
+		if p.gain.tick(time.Since(last), len(a.waiting) > 0) {
+			p.Log.Warn("passed hosts are not catching up while closes go first, so their backlogs now land at full speed; windows may close late meanwhile")
+		}
 	}
 }
 
 func (p *pass) tellProgress(ctx context.Context, w *writer, slot int) {
 	for clock.Sleep(ctx, reader.ProgressEvery) {
-		if allowed := p.pace.allowed.Load(); allowed != nil && (*allowed)[slot].Passing && w.lastLead.Load() != nil {
+		if allowed := p.pace.allowed.Load(); allowed != nil && (*allowed)[slot].Passing && w.lastLead.Load() != nil && !p.gain.unpaced.Load() {
 			asking, cancel := context.WithTimeout(ctx, cellPatience)
 			_ = p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), (*allowed)[slot].Cursor) // without it, a backlog only lands faster
 			cancel()

@@ -138,6 +138,9 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 		s.drainedAt = time.Now()
 	}
 	s.LateStepRate, s.AbridgeFrom = s.pace.rate(), s.recorder.From()
+	if s.gain.unpaced.Load() {
+		s.LateStepRate = 0 // so that no slice is cut short for them
+	}
 	err = s.Take(pages)
 	backlogged = s.returning(pages) || backlogged
 	for i := range pages {

@@ -41,6 +41,7 @@ type pass struct {
 	copier   copier
 	jobs     chan job // from folding to closing
 	pace     backlogPace
+	gain     backlogGain
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
@@ -293,6 +294,7 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })
 		},
 		OnFolded: func(batches []billing.Batch) {
+			p.gain.folded(batches)
 			p.copier.then(func() {
 				w.recorder.Add(batches)
 				p.addToTails(batches)

@@ -99,6 +99,8 @@ type Delay struct {
 	Late
 	// Steps is about how many steps they make. A late step is billed by the general rules, which takes as long as folding hundreds of renews.
 	Steps int64
+	// Through is the latest of the batch's own times. Only its first Delay has this and Steps.
+	Through event.Time
 }
 
 // CutNow ends the latest grain, unless that is of no use. No cell has shown a time beyond shown.
@@ -146,7 +148,7 @@ func (w *folder) atDueTimes(p *producer, batch *Batch) *event.Columns {
 		from, moves = to, moves[count:]
 	}
 	if len(batch.Delays) > 0 {
-		batch.Delays[0].Steps = int64(slices.Max(c.Refs)) + 1
+		batch.Delays[0].Steps, batch.Delays[0].Through = int64(slices.Max(c.Refs))+1, slices.Max(c.Times)
 	}
 	d.Columns = *c
 	d.Times, d.Moves = d.times, d.moves
