@@ -60,6 +60,15 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	l.wantUpgradeRefused("reader archive", "reader billing")
 
 	steps.take("the archiver", func() { archiver.Restart(r.New) })
+	steps.take("that archiver, back to 0.6.0 and forward again", func() {
+		for _, binary := range []string{r.Old, r.New} {
+			had := strings.Count(archiver.Output(), "archived a window")
+			testkit.Eventually(t, "another window", func() bool { return strings.Count(archiver.Output(), "archived a window") > had })
+			archiver.Stop()
+			l.Run(r.Old, "archive", "verify", "--to", archive)
+			archiver.Start(binary)
+		}
+	})
 	steps.take("the biller, while a host is passed", func() {
 		hosts[1].signal(syscall.SIGSTOP)
 		l.awaitClose(biller)
