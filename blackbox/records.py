@@ -51,6 +51,8 @@ def key(event: Record) -> str:
         return f"tracker {event['host']}/{event['epoch']}/{event['seq']}"
     if event.get("tenant") == PROBE_TENANT:
         return f"probe {event['host']}/{event['epoch']}/{event['seq']}"
+    if event.get("type") == "note":  # the journal's own, after a reboot
+        return f"note {event['host']}/{event['epoch']}/{event['seq']}"
     return str(event.get("labels", {}).get("k") or event.get("id"))
 
 

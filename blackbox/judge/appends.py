@@ -47,6 +47,13 @@ def is_down_dated_ahead(cell: Cell, e: Record) -> bool:
     )
 
 
+def is_note_of_a_reboot(cell: Cell, e: Record) -> bool:
+    """Whether a note is dated when its host went down, or at a later event of its sandbox that was saved before it."""
+    own = (x for x in cell.stream if x["type"] != "note" and all(x.get(k) == e.get(k) for k in ("host", "tenant", "sandbox")))
+    at_an_event = bool(cell.ops(e["host"], "new_boot")) and any(place(x) == place(e) and x["at"] < e["at"] for x in own)
+    return e["note"] in ("sign", "missing") and (is_end_of_a_boot(cell, e["host"], place(e) / 1e6) or at_an_event)
+
+
 def judge_appends(cell: Cell) -> None:
     bad = cell.bad
     count = cell.count
@@ -204,5 +211,9 @@ def judge_appends(cell: Cell) -> None:
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
-        if not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
+        if unsent.startswith("note "):
+            count["P1 notes that a reboot ended a sandbox"] += 1
+            if not is_note_of_a_reboot(cell, landed[unsent]):
+                bad["P1 never sent"].append(landed[unsent])
+        elif not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
             bad["P1 never sent"].append(landed[unsent])

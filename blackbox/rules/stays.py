@@ -22,7 +22,8 @@ class Event:
         values = {name: int(amount) for name, amount in landed.get("values", {}).items()}
         self.cell, self.host = cell, (cell, landed["host"])
         self.level = level  # at which it landed
-        self.type: str = landed["type"]
+        self.signs = landed.get("note") == "sign"  # and a missing note of its time follows, as a journal saves after a reboot
+        self.type: str = "renew" if self.signs else landed["type"]
         self.epoch: int = landed["epoch"]
         self.seq: int = landed["seq"]
         self.time: int = landed["t"]
@@ -118,7 +119,7 @@ class Stays:
     """Rule 2, on one name's events other than `usage`."""
 
     def __init__(self, events: list[Event]) -> None:
-        self.events = without_disproved(sorted(events, key=lambda e: e.order))
+        self.events = without_disproved(sorted((e for e in events if e.type != "note"), key=lambda e: e.order))
         self.stays: list[Stay] = []
         self.began: dict[Event, Event] = {}  # for each stop, the event that began its host's last stay
         self.collected: list[Event] = []  # the reaps by hosts that had already reaped
@@ -145,7 +146,7 @@ class Stays:
                 self.stays.append(running)
             elif running:
                 running.events.append(e)
-            elif not e.only_carries_meters and (not stop or e.at > stop.at + SECOND):
+            elif not e.signs and not e.only_carries_meters and (not stop or e.at > stop.at + SECOND):
                 strays = [stray for stray in strays if e.at <= stray.at + HOUR] + [e]
                 if not stop or e.at > strays[0].at + SECOND:
                     running = latest = Stay(strays, unbegun=not stop)
