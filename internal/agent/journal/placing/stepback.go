@@ -36,9 +36,17 @@ type placedTurn struct {
 type readAt struct {
 	said   time.Duration // if the clock that followed the step gave it
 	latest time.Duration // the same, but no later than its append
+	least  time.Duration // likewise, or by the clock before the step if that may have given it
 }
 
-func (r readAt) max(o readAt) readAt { return readAt{max(r.said, o.said), max(r.latest, o.latest)} }
+// readBy returns the readAt of an event that this process has placed at an uptime.
+func readBy(read, appended time.Duration) readAt {
+	return readAt{read, min(read, appended), min(read, appended)}
+}
+
+func (r readAt) max(o readAt) readAt {
+	return readAt{max(r.said, o.said), max(r.latest, o.latest), max(r.least, o.least)}
+}
 
 // lastRead is the latest of a sandbox's events since the step, and of its takes and stops.
 type lastRead struct{ event, turn readAt }
@@ -68,6 +76,7 @@ func (pl *Placer) noteStepBack(at stamp.Reading, journal Progress) {
 	if at.Unchecked {
 		largest = pl.maxSkew / 2 // a larger one likely ends a wrong clock, which a shift will put in order exactly
 	}
+	unseen := false
 	switch from := after.At(was.Boot); {
 	case by > largest || by <= stamp.SameClock && at.Time >= was.Time || at.Boot < was.Boot:
 		if s.By > 0 && at.Time > s.To.Add(stamp.LateWithin) {
@@ -81,9 +90,10 @@ func (pl *Placer) noteStepBack(at stamp.Reading, journal Progress) {
 		pl.beginStepBack()
 	default: // the last process may have seen it too, after its last mark
 		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: journal.Marked}
+		unseen = true
 	}
 	if !b.resumed && s.By > 0 {
-		pl.resumeStepBack(s, at, journal)
+		pl.resumeStepBack(s, at, journal, unseen)
 	}
 }
 
@@ -128,7 +138,8 @@ func (pl *Placer) beginStepBack() {
 }
 
 // resumeStepBack goes through the holds and the events that earlier processes have saved since a step.
-func (pl *Placer) resumeStepBack(s *stamp.Step, at stamp.Reading, journal Progress) {
+// If no mark has seen the step, those events may be from before it, and so may have been read by the earlier clock.
+func (pl *Placer) resumeStepBack(s *stamp.Step, at stamp.Reading, journal Progress, unseen bool) {
 	pl.beginStepBack()
 	b := &pl.stepBack
 	maps.DeleteFunc(b.holds, func(_ string, h *holds.Hold) bool { return s.Gave(h.Offset) })
@@ -150,13 +161,17 @@ func (pl *Placer) resumeStepBack(s *stamp.Step, at stamp.Reading, journal Progre
 		for i, e := range c.All() {
 			by := pl.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
 			if said := by.BootAt(e.FirstTime()); s.Spans(e.FirstTime()) && e.Type.IsLifecycle() {
-				b.noteRead(running.OwnName(e), e.Type, readAt{said, min(said, appended)})
+				read := readAt{said: said, latest: min(said, appended)}
+				if read.least = read.latest; unseen && r.SavedAt >= s.From.Add(s.By) { // that clock had passed the last mark
+					read.least = min(read.least, e.FirstTime().Sub(s.Before.At(0)))
+				}
+				b.noteRead(running.OwnName(e), e.Type, read)
 			}
 		}
 		return nil
 	})
 	if err != nil || s.After.Before(pl.history.Deleted(journal.Past)) {
-		b.unread = readAt{at.Boot, at.Boot}
+		b.unread = readBy(at.Boot, at.Boot)
 	}
 }
 
@@ -173,7 +188,7 @@ func (pl *Placer) keepOrder(given, placed *event.Event, result *placement, a *Ap
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		if s.By > 0 && b.resumed && t > s.To && pl.holds.Len() > 0 { // a further step may bring it within reach of a hold that it overtook
 			read, _ := pl.whenRead(given, t, *at)
-			b.noteRead(running.OwnName(given), given.Type, readAt{read, min(read, at.Boot)})
+			b.noteRead(running.OwnName(given), given.Type, readBy(read, at.Boot))
 		}
 		return
 	}
@@ -194,7 +209,7 @@ func (pl *Placer) keepOrder(given, placed *event.Event, result *placement, a *Ap
 		// An append is in order, and a caller's time that the clock has only just shown is as good as a stamp.
 		// But a wake after a reap can only be a late one.
 		justRead := t <= at.Time && at.Time.Sub(t) <= stamp.SameClock && read >= rival.latest
-		sure := exact && read >= rival.latest || !exact && (inAppend || justRead) && (given.Type != event.Wake || last.last != event.Reap)
+		sure := exact && read >= rival.least || !exact && (inAppend || justRead) && (given.Type != event.Wake || last.last != event.Reap)
 		// A caller's time that is not fresh may be a retry's, and really earlier.
 		fresh := given.Time == event.Unset || at.Time.Sub(t) <= stamp.FreshWithin
 		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.Time, sure); to > t && (heard || last.Precedes(kind)) && (sure || inAppend || fresh && read >= rival.said) {
@@ -206,7 +221,7 @@ func (pl *Placer) keepOrder(given, placed *event.Event, result *placement, a *Ap
 			result.Amended = true
 		}
 		if lifecycle {
-			b.noteRead(name, kind, readAt{read, min(read, at.Boot)})
+			b.noteRead(name, kind, readBy(read, at.Boot))
 		}
 	}
 	if lifecycle {

@@ -39,10 +39,10 @@ func (e *entry) weight() int {
 	return 1 + len(e.names)/stoppedNameBytes
 }
 
-// lapsedAt reports whether a held entry may be forgotten. It may if its lease has run out, or a forced exit has reaped it.
+// lapsedAt reports whether a held entry may be forgotten. It may if its lease has run out, or a reboot or a forced exit has ended it.
 // With no lease and no take it may be only a late report, which no stop will follow.
 func (e *entry) lapsedAt(now event.Time) bool {
-	return e.held() && (!e.coveredAt(now) || e.onlyRenewed() && e.longestLease() == 0 && now.Sub(e.Time) > AssumedLease)
+	return e.held() && (!e.coveredAt(now) || e.Ended != event.Unset && !e.tracked || e.onlyRenewed() && e.longestLease() == 0 && now.Sub(e.Time) > AssumedLease)
 }
 
 // IsLong reports whether reading the whole table takes long enough to hold up appends.
@@ -117,6 +117,7 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 	for i := range t.entries {
 		e := &t.entries[i]
 		if goes(e) {
+			t.keepIfUntold(e)
 			t.count(e, -1)
 			delete(t.numbers, e.name().key())
 			continue

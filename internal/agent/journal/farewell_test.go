@@ -1,0 +1,160 @@
+package journal
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+)
+
+// sayFarewells does what a producer does that has been open for some time, and returns how many notes were new.
+func (r *rig) sayFarewells(open time.Duration) int {
+	before := r.Saved().Seq
+	for notes := r.Farewells(open, r.now); len(notes) > 0; notes = r.Farewells(open, r.now) {
+		r.must(Check(notes))
+		_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, notes, make([]dedupe.Saved, len(notes)), r.now)
+		r.must(err)
+		r.Flush()
+	}
+	return int(r.Saved().Seq - before)
+}
+
+// billOf returns what the rules charge a sandbox, and whether they list it.
+func (r *rig) billOf(sandbox string) (charged time.Duration, listed bool) {
+	var events []naive.Event
+	r.must(r.Walk(0, func(first event.Seq, _ int, c *event.Columns) error {
+		for i, e := range c.All() {
+			if e.Sandbox == sandbox {
+				events = append(events, naive.Event{Producer: r.Producer(), Seq: first + event.Seq(i), Event: e.Clone()})
+			}
+		}
+		return nil
+	}))
+	v := naive.Rules(events)
+	for _, c := range v.Covers {
+		charged += c.To.Sub(c.From)
+	}
+	return charged, len(v.Unwatched)+len(v.Undated)+len(v.Guessed)+len(naive.GuessedPlaces(events)) > 0
+}
+
+func (r *rig) wantBill(sandbox string, want time.Duration, wantListed bool) {
+	r.t.Helper()
+	if got, listed := r.billOf(sandbox); got != want || listed != wantListed {
+		r.t.Errorf("%s is charged %v, want %v; listed: %v", sandbox, got, want, listed)
+	}
+}
+
+func plainEvent(kind event.Type, sandbox string, lease time.Duration) event.Event {
+	e := event.Event{Type: kind, Tenant: "t", Sandbox: sandbox}
+	if lease > 0 {
+		e.Values = []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}}
+	}
+	return e
+}
+
+// rebootAfter lets the machine run on for a time that the journal does not see, and then reboots it.
+func (r *rig) rebootAfter(unseen func()) {
+	r.NoteAlive(r.now)
+	r.must(r.Close())
+	unseen()
+	r.now.Wall, r.now.Boot, r.options.BootID = r.now.Wall.Add(time.Minute), 10*time.Second, r.options.BootID+"+"
+	r.reopen()
+	r.pass(0)
+}
+
+func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
+	for _, lease := range []time.Duration{0, 10 * time.Minute} {
+		r := newLevelled(t, cell.HighestLevel)
+		for _, name := range []string{"silent", "stopped", "renewed", "woken", "restored"} {
+			r.save(plainEvent(event.Claim, name, lease))
+		}
+		r.pass(2 * time.Second)
+		var late []event.Event
+		r.rebootAfter(func() {
+			r.elapse(5 * time.Second)
+			late = []event.Event{r.withUptime(plainEvent(event.Reap, "stopped", 0)), r.withUptime(plainEvent(event.Renew, "renewed", lease))}
+		})
+		if r.sayFarewells(time.Second) > 0 || r.sayFarewells(FarewellWait) != 10 || len(r.Running().Sandboxes) != 5 {
+			t.Fatalf("the notes are early or missing, or the list is %v", r.Running().Sandboxes)
+		}
+		r.wantBill("silent", 2*time.Second, false)
+
+		r.save(late...)
+		r.save(plainEvent(event.Wake, "woken", lease), plainEvent(event.Renew, "restored", lease))
+		r.pass(time.Second)
+		r.save(plainEvent(event.Reap, "woken", 0), plainEvent(event.Reap, "restored", 0))
+		r.sayFarewells(FarewellWait)
+		r.wantBill("stopped", 7*time.Second, false)
+		r.wantBill("renewed", 7*time.Second, false)
+		r.wantBill("woken", 3*time.Second, true) // as any first event after a reboot that no dated stop precedes
+		r.wantBill("restored", 3*time.Second, true)
+
+		r.must(r.Close())
+		r.reopen()
+		if r.pass(0); r.sayFarewells(FarewellWait) > 0 {
+			t.Error("a restart saves the notes again")
+		}
+		r.sayFarewells(farewellDoubtWait)
+		r.wantBill("silent", 2*time.Second, true)
+		r.wantBill("stopped", 7*time.Second, false)
+	}
+}
+
+func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	claims := make([]event.Event, running.MaxSandboxes)
+	for i := range claims {
+		claims[i] = plainEvent(event.Claim, fmt.Sprint(i), 0)
+	}
+	r.save(claims...)
+	r.pass(2 * time.Second)
+	r.refuses(cell.TooLarge, plainEvent(event.Claim, "new", 0))
+	r.rebootAfter(func() {})
+	r.save(plainEvent(event.Claim, "new", 0))
+	if notes := r.sayFarewells(FarewellWait); notes != 2*len(claims) {
+		t.Errorf("%d notes are saved", notes)
+	}
+	r.wantBill("0", 2*time.Second, false)
+}
+
+func TestBug5023AStepBackAfterACrashKeepsTheOrderOfUptimes(t *testing.T) {
+	for _, step := range []time.Duration{400 * time.Millisecond, 2 * time.Second} {
+		r := newLevelled(t, cell.HighestLevel)
+		r.pass(10 * time.Second)
+		r.elapse(100 * time.Millisecond)
+		change := func(kind event.Type, tag string) event.Event {
+			e := r.withUptime(plainEvent(kind, "short", map[event.Type]time.Duration{event.Claim: time.Minute}[kind]))
+			e.Tracked, e.Change = true, tag
+			return e
+		}
+		r.save(change(event.Claim, "000000000001"))
+		r.disk.Kill()
+		r.elapse(200 * time.Millisecond)
+		r.now.Wall = r.now.Wall.Add(-step)
+		end := change(event.Reap, "000000000002")
+		r.elapse(10 * time.Second)
+		r.reopen()
+		r.pass(0)
+		r.save(end)
+		r.wantBill("short", 0, false)
+	}
+}
+
+func TestBug5033AnUptimeOfTheLastBootOutweighsAQuickReboot(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.pass(time.Minute)
+	r.must(r.Close())
+	r.elapse(time.Second)
+	claim := r.withUptime(plainEvent(event.Claim, "s", time.Minute))
+	r.now.Wall, r.now.Boot, r.options.BootID = r.now.Wall.Add(4*time.Second), 2*time.Second, "next"
+	r.reopen()
+	r.pass(0)
+	if r.save(claim); r.Running().Sandboxes[0].Ended != claim.Time {
+		t.Errorf("the list is %+v", r.Running().Sandboxes)
+	}
+}
