@@ -61,14 +61,12 @@ class Charges(Terms):
         end = self._lease_end(e)
         if following and following.at <= end:
             return following.at
-        if following and "lease_ms" not in self.terms[e] and not e.signs:
+        if following and "lease_ms" not in self.terms[e]:
             return min([following.at] + [cut.at for cut in cuts if cut.at > e.at + SECOND])
         later = (cut for cut in cuts if cut.order > e.order)
         first = next((cut for cut in later if not (cut.stops and cut.host != e.host and cut.at < e.at + SECOND)), None)
         if first and first.at <= end and self.hands_on(first, e):
             return first.at
-        if e.signs:  # rule 12, for a doubt
-            return e.at
         stops = (x for x in self.events if x.stops and (x.host, x.epoch) == (e.host, e.epoch))
         if any(stop.seq > e.seq and stop.at < e.at and not self._is_spent(stop, e) for stop in stops):
             return e.at

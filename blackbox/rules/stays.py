@@ -5,7 +5,7 @@ from __future__ import annotations
 import dataclasses
 
 from blackbox.judge.events import TAKES, place
-from blackbox.records import Record, micros
+from blackbox.records import Record, is_reboots_reap, micros
 
 SECOND = 10**6  # within which two hosts' events may be in either order
 MARGIN = SECOND // 4
@@ -22,8 +22,7 @@ class Event:
         values = {name: int(amount) for name, amount in landed.get("values", {}).items()}
         self.cell, self.host = cell, (cell, landed["host"])
         self.level = level  # at which it landed
-        self.signs = landed.get("note") == "sign"  # and a missing note of its time follows, as a journal saves after a reboot
-        self.type: str = "renew" if self.signs else landed["type"]
+        self.type: str = landed["type"]
         self.epoch: int = landed["epoch"]
         self.seq: int = landed["seq"]
         self.time: int = landed["t"]
@@ -33,6 +32,7 @@ class Event:
         self.terms: Record = {k: v for k, v in values.items() if k in NUMBERS} | {k: landed[k] for k in SETS if k in landed}
         self.meters = {k: v for k, v in values.items() if k not in NUMBERS}
         self.assumed = "plimsoll.assumed" in landed.get("labels", {})
+        self.by_reboot = is_reboots_reap(landed)
         self.down = micros(landed["down"]) if "down" in landed else None
 
     @property
@@ -105,6 +105,10 @@ def without_disproved(events: list[Event]) -> list[Event]:
     kept, last = [], dict[object, Event]()
     for i, e in enumerate(events):
         before = last.get(e.host)
+        if e.by_reboot:
+            own = (x for x in events[i + 1 :] if x.host == e.host and not (x.assumed and x.stops) and not x.only_carries_meters)
+            if before and before.stops or not next((x.takes for x in own), True):
+                continue
         if e.assumed and e.stops and before and not before.stops:
             after = next((later for later in events[i + 1 :] if later.host == e.host), None)
             lease_end = before.at + 1000 * before.terms.get("lease_ms", 0)
@@ -119,7 +123,7 @@ class Stays:
     """Rule 2, on one name's events other than `usage`."""
 
     def __init__(self, events: list[Event]) -> None:
-        self.events = without_disproved(sorted((e for e in events if e.type != "note"), key=lambda e: e.order))
+        self.events = without_disproved(sorted(events, key=lambda e: e.order))
         self.stays: list[Stay] = []
         self.began: dict[Event, Event] = {}  # for each stop, the event that began its host's last stay
         self.collected: list[Event] = []  # the reaps by hosts that had already reaped
@@ -146,7 +150,7 @@ class Stays:
                 self.stays.append(running)
             elif running:
                 running.events.append(e)
-            elif not e.signs and not e.only_carries_meters and (not stop or e.at > stop.at + SECOND):
+            elif not e.only_carries_meters and (not stop or e.at > stop.at + SECOND):
                 strays = [stray for stray in strays if e.at <= stray.at + HOUR] + [e]
                 if not stop or e.at > strays[0].at + SECOND:
                     running = latest = Stay(strays, unbegun=not stop)

@@ -8,10 +8,10 @@
 
 **Cause.** Only the sandbox's next event told the biller of the reboot.
 
-**Fix.** Five seconds after a start, the journal saves a `sign` and a `missing` note at the end of each such sandbox, as a tracker would. Rule 12 then ends the charge there, and still counts the daemon's own late renew or stop. If the daemon is silent for five minutes, a second note is marked `guessed`, since the sandbox may have outlived a killed agent. The list's file says how far each sandbox has got.
+**Fix.** From level 4, five seconds after a start, the journal saves an assumed reap with a new label at the end of each such sandbox. Rule 9 leaves that out if the host goes on with a renew or stop, so the daemon's own word still counts. The sandbox stays on the list. If the daemon is silent for five minutes, a second reap is marked `guessed`, since the sandbox may have outlived a killed agent.
 
-**Cost.** Two or three notes for each such sandbox, which readers now meet on hosts with no tracker. No rule or format changes, and 0.6.0 ignores the list's new field.
+**Cost.** One or two reaps for each such sandbox, which no daemon sent. A cell at level 3 still has the bug.
 
-**Rejected, and what is left.** A forced reap or a zero lease would keep a later dated stop from counting. A new kind of note would need level 4, and would leave a cell at level 3 with the bug. A copy whose original may have run on saves no notes. With no lease, a stop that comes after the notes and is dated over an hour after the agent's death no longer charges that time.
+**Rejected, and what is left.** The notes `sign` and `missing` need no new rule, and passed the tests and the case. The black-box check then showed that a sign counts as a renew, and so charged the old host for a sandbox that had moved away and stopped: 5.3 s for 4.0. A forced reap or a zero lease would keep a later dated stop from counting. A copy whose original may have run on saves no reap.
 
-**Tests.** `TestBug5034…`, and the black-box check's lane `clock`.
+**Tests.** `TestBug5034…`, the generator `GenerateExits`, and the black-box check's lane `clock`.

@@ -8,7 +8,7 @@
 
 **Cause.** A full table forgot only sandboxes whose leases had run out.
 
-**Fix.** It also forgets untracked sandboxes that a reboot has ended. It keeps their names in memory until the notes of [bug 5034](bug-5034-a-reboot-with-no-event-was-charged.md) are saved.
+**Fix.** It also forgets untracked sandboxes that a reboot has ended. It keeps their names in memory until the reaps of [bug 5034](bug-5034-a-reboot-with-no-event-was-charged.md) are saved.
 
 **Cost.** None that was measured.
 

@@ -3,15 +3,14 @@ package journal
 import (
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// A daemon with no tracker may never again speak of a sandbox that a reboot has ended. The journal then says what a tracker
-// would: a sign that the host was up until then, and a missing note. Those end the charge, and leave the sandbox on the list.
-// By billing rule 12, the daemon's own dated renew or stop still counts.
+// A daemon with no tracker may never again speak of a sandbox that a reboot has ended. The journal then saves a reboot's reap.
+// That ends the charge, and leaves the sandbox on the list. By billing rule 9, the daemon's own renew or stop takes its place.
 
 const (
 	// FarewellWait is how long after a start the daemon has to speak first.
@@ -22,10 +21,10 @@ const (
 	farewellsPerAppend = 2048
 )
 
-// Farewells returns some of the notes that are due in a journal that has been open for some time.
+// Farewells returns some of the reaps that are due in a journal that has been open for some time.
 // Append them with a Call that has ByJournal and SaveUngranted. They are due until they are synced.
-func (j *Journal) Farewells(open time.Duration, now clock.Now) (notes Slice) {
-	if open < FarewellWait || j.Refusal() != nil || j.Level() < level.Tracked || j.Unsettled(now) || j.mayBeBehind() {
+func (j *Journal) Farewells(open time.Duration, now clock.Now) (reaps Slice) {
+	if open < FarewellWait || j.Refusal() != nil || j.Level() < cell.FourthLevel || j.Unsettled(now) || j.mayBeBehind() {
 		return nil
 	}
 	stage := running.ToldEnd
@@ -34,14 +33,10 @@ func (j *Journal) Farewells(open time.Duration, now clock.Now) (notes Slice) {
 	}
 	wanted := func(ended event.Time) bool { return !j.mayHaveOutlived(ended) } // a copy's original may have run on
 	for _, s := range j.sandboxes.Untold(stage, farewellsPerAppend, wanted) {
-		missing := event.Event{Type: event.Note, Note: event.Missing, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Tracked: true}
-		sign := missing
-		if sign.Note = event.Sign; s.Told == 0 {
-			notes = append(notes, sign)
-		} else {
-			missing.Hints = &event.Hints{Unsure: true}
-		}
-		notes = append(notes, missing)
+		reaps = append(reaps, event.Event{
+			Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended,
+			Labels: []event.Label{{Name: event.AssumedLabel, Text: event.AtReboot}}, Hints: &event.Hints{Unsure: s.Told > 0},
+		})
 	}
-	return notes
+	return reaps
 }

@@ -12,12 +12,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 )
 
-// sayFarewells does what a producer does that has been open for some time, and returns how many notes were new.
+// sayFarewells does what a producer does that has been open for some time, and returns how many reaps were new.
 func (r *rig) sayFarewells(open time.Duration) int {
 	before := r.Saved().Seq
-	for notes := r.Farewells(open, r.now); len(notes) > 0; notes = r.Farewells(open, r.now) {
-		r.must(Check(notes))
-		_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, notes, make([]dedupe.Saved, len(notes)), r.now)
+	for reaps := r.Farewells(open, r.now); len(reaps) > 0; reaps = r.Farewells(open, r.now) {
+		r.must(Check(reaps))
+		_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, reaps, make([]dedupe.Saved, len(reaps)), r.now)
 		r.must(err)
 		r.Flush()
 	}
@@ -79,8 +79,8 @@ func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
 			r.elapse(5 * time.Second)
 			late = []event.Event{r.withUptime(plainEvent(event.Reap, "stopped", 0)), r.withUptime(plainEvent(event.Renew, "renewed", lease))}
 		})
-		if r.sayFarewells(time.Second) > 0 || r.sayFarewells(FarewellWait) != 10 || len(r.Running().Sandboxes) != 5 {
-			t.Fatalf("the notes are early or missing, or the list is %v", r.Running().Sandboxes)
+		if r.sayFarewells(time.Second) > 0 || r.sayFarewells(FarewellWait) != 5 || len(r.Running().Sandboxes) != 5 {
+			t.Fatalf("the reaps are early or missing, or the list is %v", r.Running().Sandboxes)
 		}
 		r.wantBill("silent", 2*time.Second, false)
 
@@ -97,7 +97,7 @@ func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
 		r.must(r.Close())
 		r.reopen()
 		if r.pass(0); r.sayFarewells(FarewellWait) > 0 {
-			t.Error("a restart saves the notes again")
+			t.Error("a restart saves the reaps again")
 		}
 		r.sayFarewells(farewellDoubtWait)
 		r.wantBill("silent", 2*time.Second, true)
@@ -116,10 +116,11 @@ func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
 	r.refuses(cell.TooLarge, plainEvent(event.Claim, "new", 0))
 	r.rebootAfter(func() {})
 	r.save(plainEvent(event.Claim, "new", 0))
-	if notes := r.sayFarewells(FarewellWait); notes != 2*len(claims) {
-		t.Errorf("%d notes are saved", notes)
+	if reaps := r.sayFarewells(FarewellWait); reaps != len(claims) {
+		t.Errorf("%d reaps are saved", reaps)
 	}
-	r.wantBill("0", 2*time.Second, false)
+	r.wantBill("0", 2*time.Second, true) // as any stop of a sandbox that the table has forgotten
+	r.wantBill("99999", 2*time.Second, false)
 }
 
 func TestBug5023AStepBackAfterACrashKeepsTheOrderOfUptimes(t *testing.T) {

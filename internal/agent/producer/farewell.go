@@ -7,7 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// SayFarewells has the producer save the notes of journal.Farewells as they fall due, until it is closed.
+// SayFarewells has the producer save the reaps of journal.Farewells as they fall due, until it is closed.
 func (p *Producer) SayFarewells() {
 	opened := time.Now()
 	p.loops.Go(func() {
@@ -18,12 +18,12 @@ func (p *Producer) SayFarewells() {
 	})
 }
 
-// sayFarewell reports whether it has saved any notes. After a failure, the same notes are still due.
+// sayFarewell reports whether it has saved any reaps. After a failure, the same reaps are still due.
 func (p *Producer) sayFarewell(open time.Duration) bool {
-	var notes journal.Slice
-	if p.locked(func() { notes = p.journal.Farewells(open, p.cfg.Clock.Now()) }); len(notes) == 0 {
+	var reaps journal.Slice
+	if p.locked(func() { reaps = p.journal.Farewells(open, p.cfg.Clock.Now()) }); len(reaps) == 0 {
 		return false
 	}
-	_, err := p.AppendCall(p.ctx, &journal.Call{ByJournal: true, SaveUngranted: true}, notes)
+	_, err := p.AppendCall(p.ctx, &journal.Call{ByJournal: true, SaveUngranted: true}, reaps)
 	return err == nil
 }

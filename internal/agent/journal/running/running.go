@@ -483,7 +483,7 @@ func (t *Table) number(name Name) int32 {
 	return int32(len(t.entries))
 }
 
-// Note takes saved events, in the journal's order, and lists nothing for usage and notes.
+// Note takes saved events, in the journal's order, and passes over usage and notes.
 // It returns the latest true time of any but a renew of a sandbox that was not running.
 func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 	byShape := t.lookUp(c.Shapes)
@@ -499,12 +499,13 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			given, moves = moves[0].Reported, moves[1:]
 		}
 		if !c.Types[i].IsLifecycle() {
-			if c.Types[i] == event.Note && c.Shapes[ref].Note == event.Missing {
-				t.noteMissing(Name{c.Shapes[ref].Tenant, c.Shapes[ref].Sandbox})
-			}
 			continue
 		}
 		shape := &c.Shapes[ref]
+		if event.IsRebootsReap(c.Types[i], shape.Labels) { // the daemon has yet to say what became of the sandbox
+			t.noteTold(Name{shape.Tenant, shape.Sandbox})
+			continue
+		}
 		if event.IsForced(c.Types[i], shape.Labels) && t.IsTracked(Name{shape.Tenant, shape.Sandbox}) {
 			continue // the next tracker must ask whether the sandbox has run on
 		}

@@ -11,7 +11,7 @@ import (
 // Told is how much the biller has been told of an entry's end. It is zero again when the end changes. The numbers are stored.
 type Told uint8
 
-// The stages, in order. Each ends with a missing note that is dated at the end.
+// The stages, in order. Each is a reap that is dated at the end.
 const (
 	ToldEnd     Told = iota + 1 // that the sandbox was gone when its machine went down
 	ToldInDoubt                 // that its daemon has never confirmed that time
@@ -43,8 +43,8 @@ func (t *Table) Untold(stage Told, most int, wanted func(ended event.Time) bool)
 	return found
 }
 
-// noteMissing takes a saved missing note.
-func (t *Table) noteMissing(name Name) {
+// noteTold takes a saved reap of a reboot.
+func (t *Table) noteTold(name Name) {
 	if len(t.forgottenUntold) > 0 && t.forgottenUntold[0].Name == name {
 		t.forgottenUntold = t.forgottenUntold[1:]
 	} else if e := t.find(name); e != nil && e.Ended != event.Unset && !e.tracked {

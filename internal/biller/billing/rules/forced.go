@@ -39,20 +39,22 @@ func (j *Judge) hadEnded(reap *point, earlier []point) bool {
 }
 
 // ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop, before that host's next claim.
+// After a reboot's reap, any renew or stop of any epoch counts.
 func (j *Judge) ranOn(reap *point, later []point) bool {
+	byReboot := reap.step.Marks&ByReboot != 0
 	for i := range later {
 		p := &later[i]
 		if p.host == reap.host && p.kind == event.Claim { // what follows is of another life
 			return false
 		}
-		if p.host != reap.host || p.step.Epoch == reap.step.Epoch {
+		if p.host != reap.host || p.step.Epoch == reap.step.Epoch && !byReboot {
 			continue
 		}
 		if p.step.Marks&SomeMeters != 0 {
 			j.doubtStep(p)
 		}
 		if p.kind != event.Note && p.step.Flags&Assumed == 0 && !p.onlyMeters() {
-			return p.kind == event.Renew || IsStop(p.kind) && p.tracked()
+			return p.kind == event.Renew || IsStop(p.kind) && (p.tracked() || byReboot)
 		}
 	}
 	return false
