@@ -159,27 +159,3 @@ func TestBug5033AnUptimeOfTheLastBootOutweighsAQuickReboot(t *testing.T) {
 		t.Errorf("the list is %+v", r.Running().Sandboxes)
 	}
 }
-
-func TestBug5443ATimeThatASlowBootShowedBeforeTheStartFollowsTheReboot(t *testing.T) {
-	for _, kind := range []event.Type{event.Renew, event.Wake} {
-		for _, withUptime := range []bool{false, true} {
-			r := newLevelled(t, cell.HighestLevel)
-			r.save(plainEvent(event.Claim, "s", 0))
-			r.pass(3 * time.Second)
-			r.must(r.Close())
-			r.now.Wall, r.now.Boot, r.options.BootID = r.now.Wall.Add(20*time.Second-time.Hour), 8*time.Second, "slow"
-			first := r.withUptime(plainEvent(kind, "s", 0))
-			if !withUptime {
-				first.Hints = nil
-			}
-			r.elapse(2 * time.Second)
-			r.reopen()
-			r.save(first)
-			r.elapse(4 * time.Second)
-			r.save(plainEvent(event.Reap, "s", 0))
-			r.now.Wall = r.now.Wall.Add(time.Hour)
-			r.pass(0)
-			r.wantBill("s", 9*time.Second, true)
-		}
-	}
-}

@@ -59,8 +59,6 @@ func (s *List) sourceIn(b stamp.BootSpan, name event.Time, unshifted bool) runni
 		from.Until = event.MaxTime
 	case offset == 0:
 		from.Until = down
-	case from.Shown: // the last sign of life is by another clock, which was not so slow
-		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(0)-1))
 	default:
 		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(b.Opened)-1))
 	}
