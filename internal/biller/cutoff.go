@@ -160,14 +160,16 @@ func (b *biller) askAboutChange(ctx context.Context, s source, own witness.Own) 
 
 // announceCloseAt logs the latest change, if it is new to this biller.
 func (b *biller) announceCloseAt(was billdb.Pin) {
-	switch last := b.pin.CloseAt.Last(event.MaxTime); {
+	last, way := b.pin.CloseAt.Last(event.MaxTime), "windows close at the watermark"
+	if last.Cutoff {
+		way = "windows close at the cutoff"
+	}
+	switch {
 	case last == was.CloseAt.Last(event.MaxTime):
 	case last.From == event.Unset:
-		b.Log.Info("windows close at the cutoff")
-	case last.Cutoff:
-		b.Log.Info("windows close at the cutoff", "from", last.From)
+		b.Log.Info(way)
 	default:
-		b.Log.Info("windows close at the watermark", "from", last.From)
+		b.Log.Info(way, "from", last.From)
 	}
 }
 

@@ -12,4 +12,6 @@
 
 **Cost.** A field in the cell's record, so it needs level 4. At level 3 a change is put off as before.
 
+**What failed.** A change that only took back another at first counted as the start of a new stretch, which switched off the check of a cut's late events for a while. `TestCutoffBills` found that in 1 of 120 new seeds.
+
 **Test.** `TestBug5005AFlagThatIsTakenOutPassesNoHost`, `TestSeededTwinsCloseEachWindowAlike`. `TestBillsAtTheCutoffAreThoseOfTheNaiveRules` now takes changes back too.

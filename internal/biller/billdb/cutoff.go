@@ -29,16 +29,11 @@ func cutoffValues(w *core.Window) []any {
 // It reports false, and changes nothing, if the pin has changed.
 func (db *DB) ChangeCloseAt(ctx context.Context, was Pin, change cell.CloseAtChange, lowestLevel int) (bool, error) {
 	return db.addCloseAt(ctx, was, func(reach Reach) []cell.CloseAtChange {
-		last := was.CloseAt.Last(event.MaxTime)
-		change.From, change.Round = max(change.From, reach.Settled), last.Round
-		switch {
-		case len(was.CloseAt) == 0 || change.From > last.From:
-		case lowestLevel >= cell.FourthLevel:
-			change.Round++
-		default:
-			change.From = last.From.Add(was.Window())
+		next, takesBack := was.CloseAt.Next(max(change.From, reach.Settled), change.Cutoff)
+		if takesBack && lowestLevel < cell.FourthLevel {
+			next, _ = was.CloseAt.Next(was.CloseAt[len(was.CloseAt)-1].From.Add(was.Window()), change.Cutoff)
 		}
-		return []cell.CloseAtChange{change}
+		return []cell.CloseAtChange{next}
 	})
 }
 

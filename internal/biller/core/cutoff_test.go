@@ -129,10 +129,7 @@ func (x *cutTrial) finish() *memdb.Biller {
 func (x *cutTrial) changeCloseAt() {
 	last := x.config.CloseAt.Last(event.MaxTime)
 	from := x.db.ClosedThrough.Add(time.Duration(x.r.IntN(3)/2) * x.Window)
-	change := cell.CloseAtChange{From: from, Cutoff: !last.Cutoff, Round: last.Round}
-	if from <= last.From {
-		change.Round++
-	}
+	change, _ := x.config.CloseAt.Next(from, !last.Cutoff)
 	x.config.CloseAt, x.changed = cell.MergeCloseAt(x.config.CloseAt, []cell.CloseAtChange{change}), x.changed+1
 	if x.db.Checkpoints[len(x.db.Checkpoints)-1].AsOf > from {
 		x.db.Rewind()

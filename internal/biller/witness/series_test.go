@@ -114,11 +114,10 @@ func TestSeededTwinsCloseEachWindowAlike(t *testing.T) {
 			switch last := fold.CloseAt(db.CloseAt).Last(event.MaxTime); r.IntN(6) {
 			case 0, 1:
 				from := max(db.Frontier, testkit.Must(MayChangeFrom(Own{Database: *db}, at))) + event.Time(r.IntN(2))
-				change := cell.CloseAtChange{From: from, Cutoff: !last.Cutoff, Round: last.Round}
-				if len(db.CloseAt) > 0 && from <= last.From {
-					change.Round, takenBack = change.Round+1, takenBack+1
-				}
-				if db.CloseAt = cell.MergeCloseAt(db.CloseAt, []cell.CloseAtChange{change}); fold.CloseAt(db.CloseAt).Last(event.MaxTime) != change {
+				change, takesBack := fold.CloseAt(db.CloseAt).Next(from, !last.Cutoff)
+				takenBack += rank(takesBack)
+				db.CloseAt = cell.MergeCloseAt(db.CloseAt, []cell.CloseAtChange{change})
+				if now := fold.CloseAt(db.CloseAt); now.Last(from).Cutoff != change.Cutoff || now.Last(event.MaxTime).From > from {
 					t.Fatalf("seed %d: %+v has no effect on %+v", seed, change, db.CloseAt)
 				}
 			case 2:

@@ -14,14 +14,25 @@ import (
 // CloseAt has each change of the way that windows close, in order. Before the first, they close at the watermark.
 type CloseAt []cell.CloseAtChange
 
-// Last returns the latest change that has taken effect by a time, or the zero value.
+// Last returns the latest change that has taken effect by a time, or the zero value. One that only takes back another has none.
 func (changes CloseAt) Last(t event.Time) (last cell.CloseAtChange) {
 	for _, change := range changes {
-		if change.From <= t {
+		if change.From <= t && change.Cutoff != last.Cutoff {
 			last = change
 		}
 	}
 	return last
+}
+
+// Next returns the change that has all windows from a time on close in one way. It has a new round if it takes back any of these.
+func (changes CloseAt) Next(from event.Time, cutoff bool) (next cell.CloseAtChange, takesBack bool) {
+	next = cell.CloseAtChange{From: from, Cutoff: cutoff}
+	if n := len(changes); n > 0 {
+		if next.Round, takesBack = changes[n-1].Round, from <= changes[n-1].From; takesBack {
+			next.Round++
+		}
+	}
+	return next, takesBack
 }
 
 // CutsIn reports whether a window that overlaps [from, to) closes at the cutoff.
