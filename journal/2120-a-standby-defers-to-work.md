@@ -19,4 +19,4 @@ Any such judgement can be wrong, as when a full link holds up the renewals. So a
 | A counter in the leader's own entry | On SQLite that rewrites a file four times a second, which can wait for the disk. A second entry is only touched. |
 | Any finished window counts as work | Tried. A writer that was stuck between two commits kept its standby waiting, which an older test showed. Only a step that is under way counts now. |
 
-**Figures.** In simulated time, two billers close six windows in 31 s with slices of 2 s, and in 112 s with saves of 45 s. Before, neither backlog had closed after 15 minutes.
+**Figures.** In simulated time, two billers close six windows in 31 s with slices of 2 s, and in 112 s with saves of 45 s. Before, neither backlog had closed after 15 minutes. On real processes, a window that one biller closes in 44 s over a slow link now takes 43 s with a standby.

@@ -10,6 +10,13 @@
 
 **Fix.** A sandbox that has all its steps lowers its `Horizon` to its last event. One whose last event is late puts steps away by that event.
 
+**Figures.** CPU for each event of 20 hosts that were passed for half an hour, in one run each on four cores of a busy machine. The hashes of all rows and adjustments were equal.
+
+| Each host's backlog in a slice | Before, ns | After, ns | Awaited, ns |
+| --- | --- | --- | --- |
+| 10,000 events | 1,577 | 324 | 307 |
+| 2,000 events | 13,439 | 1,055 | 459 |
+
 **Tried.** Joining late renews into one step saved no time after that: 566 ns an event against 542. Clearing the `Horizon` altogether would have added four bytes to every new sandbox, which stores it as a difference.
 
 **Test.** `TestBug5104EventsThatAreAlwaysLateNeedNothingOfTheirSandboxsPast`. `BenchmarkLate` has the costs, and a hash of all rows.
