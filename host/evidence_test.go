@@ -146,6 +146,20 @@ func TestBug5021AStopFromBeforeARecordedResizeKeepsItsTime(t *testing.T) {
 	}
 }
 
+func TestBug5540AStopThatAResizeHasJustOvertakenKeepsItsTime(t *testing.T) {
+	s := newScene(t)
+	s.advance(2 * time.Second)
+	start := s.confirm(s.named(Start, 1))
+	s.advance(500 * time.Millisecond)
+	stop := s.named(Hibernate, 0)
+	s.advance(20 * time.Millisecond)
+	s.confirm(s.named(Resize, 4))
+	s.advance(time.Millisecond)
+	s.confirm(stop)
+	s.pass(10 * time.Second)
+	s.wantBill(usage{between(start, stop), between(start, stop), 0})
+}
+
 func TestBug5022ARoundedHistoryKeepsItsOrder(t *testing.T) {
 	begin := func(t *testing.T) (*scene, Change) {
 		s := newScene(t)

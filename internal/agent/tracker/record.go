@@ -88,7 +88,8 @@ func (c *Core) record(change *Change, undoneLater bool) *Pending {
 		// The journal's order of two changes follows their times. If this change is not the last, the later
 		// changes may have been misread for want of it, and the renews after them too.
 		from, _ := s.around(tagOf(p.id))
-		p.late = !p.prompt || c.clockWasWrong || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince) || c.mayPrecedeAssumedEnd(p)
+		p.late = !p.prompt || c.clockWasWrong || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince) || c.mayPrecedeAssumedEnd(p) ||
+			p.step.Stops() && s.onlyResizedAfter(p.event.Time, tagOf(p.id))
 		c.enqueue(p)
 		for _, later := range from[1:] {
 			c.sayHeard(s, later.tag)
