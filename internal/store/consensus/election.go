@@ -171,7 +171,9 @@ func (c *Core) onRaft(in *peermsg.Message) {
 			c.queued.replies = append(c.queued.replies, m)
 			return
 		}
-	case pb.MsgAppResp, pb.MsgPreVoteResp, pb.MsgHeartbeatResp, pb.MsgReadIndexResp:
+	case pb.MsgHeartbeatResp:
+		c.peers[in.From].answeredAt = c.now.Boot
+	case pb.MsgAppResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 	default:
 		return
 	}

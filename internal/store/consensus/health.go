@@ -184,9 +184,19 @@ func (c *Core) wantsLead() bool {
 func (c *Core) majorityWithout() bool {
 	up := 0
 	for _, id := range c.roster.OtherVoters(c.state.ID) {
-		if m, _ := c.roster.ByID(id); c.heard(m).able() {
+		if m, _ := c.roster.ByID(id); c.heard(m).able() || c.muffled(m) {
 			up++
 		}
 	}
 	return up > len(c.roster.Voters)/2
+}
+
+// muffled reports whether a member answers heartbeats though its hellos do not arrive, as when large packets are lost. It is taken
+// to be able. A replica that has stepped down sends no heartbeats, and so goes by the last that it sent.
+func (c *Core) muffled(m datadir.Member) bool {
+	p, asOf := c.peers[m.Addr], c.ledAt
+	if c.isLeader {
+		asOf = c.now.Boot
+	}
+	return p != nil && p.id == m.ID && c.heard(m) == nil && p.answeredAt > max(asOf-peerSilence, p.at)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -254,4 +255,42 @@ func TestRetentionGoesByTheReplicasClockOnlyWhileItsDiskIsFull(t *testing.T) {
 			t.Errorf("%s was last asked what to keep at %v, and it is %v", n.addr, n.keptAt.Boot, c.now)
 		}
 	}
+}
+
+// With a wrong MTU, a hello jams its connection as an append does. Heartbeats have others.
+func TestBug5125ALeaderThatHearsOnlyHeartbeatsStepsDown(t *testing.T) {
+	testkit.Slow(t)
+	for name, loses := range map[string]func(m *peermsg.Message, outgoing bool) bool{
+		"both ways":         func(m *peermsg.Message, _ bool) bool { return !m.Heartbeat() },
+		"incoming":          func(m *peermsg.Message, outgoing bool) bool { return !m.Heartbeat() && !outgoing },
+		"though votes pass": func(m *peermsg.Message, _ bool) bool { return m.Hello != nil || m.Bulk() },
+	} {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
+				eachSeed(t, size, func(c *cluster) {
+					leader := c.leader()
+					c.loses = func(from *node, m *peermsg.Message) bool {
+						return (from == leader || m.To == leader.addr) && loses(m, from == leader)
+					}
+					c.goesOnWithout(leader, leastPatience+2*time.Second)
+					c.loses = nil
+					c.converge()
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderThatHearsOnlyHeartbeatsStaysIfNoMajorityIsLeftWithoutIt(t *testing.T) {
+	testkit.Slow(t)
+	eachSeed(t, 3, func(c *cluster) {
+		leader, dead, _ := c.roles()
+		term := leader.state.Term
+		c.loses = func(_ *node, m *peermsg.Message) bool { return !m.Heartbeat() }
+		c.runFor(time.Second)
+		dead.kill()
+		if c.runFor(3 * leastPatience); c.leader() != leader || leader.state.Term != term {
+			c.broken("it stepped down, though no other could win")
+		}
+	})
 }

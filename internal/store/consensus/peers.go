@@ -26,6 +26,8 @@ type peer struct {
 	current bool // made after this replica started
 	at      time.Duration
 	trips   roundTrips
+	// answeredAt is when it last answered a heartbeat, if it has since this hello.
+	answeredAt time.Duration
 }
 
 func (c *Core) sameLife(m *peermsg.Message) bool {

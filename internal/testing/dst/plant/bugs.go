@@ -39,6 +39,10 @@ var bugs = []bug{
 	{"parked: part of a message is dropped", "sys/link/parked.go", "slices.Concat(rest, c.unread.early)", "c.unread.early"},
 	{"parked: a message that needs a goroutine is dropped", "sys/link/parked.go", "|| !take(body) {", "|| !take(body) && false {"},
 
+	// A leader that loses large packets.
+	{"mtu: only a hello shows that a follower is up", "store/consensus/health.go", " || c.muffled(m)", ""},
+	{"mtu: a follower that has died is still up", "store/consensus/health.go", "max(asOf-peerSilence, p.at)", "max(asOf-time.Hour, p.at)"},
+
 	// A power cut that leaves a replica off.
 	{"blackout: a silent clock is forgotten", "store/consensus/celltime.go", "c.clocks.last[p.id] = r", "c.clocks.last[p.id] = celltime.Reading{Wall: c.now.WallOffset()}"},
 	{"blackout: a restart forgets a dispute", "store/consensus/celltime.go", "maps.Copy(c.clocks.last, stored.Disputes)", ""},
@@ -402,6 +406,9 @@ var (
 )
 
 var byHand = map[string]test{
+	"mtu: only a hello shows that a follower is up": {"store/consensus", "TestBug5125ALeaderThatHearsOnlyHeartbeatsStepsDown"},
+	"mtu: a follower that has died is still up":     {"store/consensus", "TestALeaderThatHearsOnlyHeartbeatsStaysIfNoMajorityIsLeftWithoutIt"},
+
 	"numbers: other definitions pass for the right ones": {"format/generation", "TestMissedDefinitionsAreNamed"},
 
 	"lookback: a mark that is thinned out takes it along":     {"store/ledger", "TestRetentionKeepsEveryEntrysLookbackAndLittleMore"},
