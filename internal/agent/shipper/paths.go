@@ -45,17 +45,21 @@ const carriedWhenDeaf = time.Minute
 var (
 	errBatchUnheard = fmt.Errorf("the leader has not heard this connection since its last batch: %w", ErrReconnect)
 	errLeaderDeaf   = errors.New("the leader hears this host's hellos and not its batches, as on a path with a wrong MTU")
+	errCarrierDeaf  = errors.New("this host's batches do not reach the leader through the follower that carries them")
 )
 
 // checkHeard ends a connection on which the leader has missed a batch. If the next fares no better, a follower is asked to carry.
+// A follower may share the bad path, so one that loses a batch is left for the next.
 func (s *Shipper) checkHeard(down *wire.Down, now time.Duration) error {
-	if !down.Unheard || s.carriedTo != "" || len(s.members) < 2 {
+	if !down.Unheard || len(s.members) < 2 {
 		return nil
 	}
 	waiting := slices.IndexFunc(s.inFlight, func(f flight) bool { return f.end.Seq > position(down.Standing).Seq })
 	switch {
 	case waiting < 0, down.Refusal == nil && now-s.inFlight[waiting].sentAt < 3*BaseSilence+s.patience.allowance(): // the host may have been paused
 		return nil
+	case s.carriedTo != "":
+		return errCarrierDeaf
 	case s.deafness.before:
 		return errLeaderDeaf
 	}

@@ -73,3 +73,39 @@ func TestAHostIsCarriedIfTheLeaderHearsItsHellosAndNotItsBatches(t *testing.T) {
 		t.Errorf("it never tries the leader again: %v", err)
 	}
 }
+
+// Only the last of the followers has a path that takes batches.
+func TestBug5126AHostLeavesAFollowerThatCarriesNoBatch(t *testing.T) {
+	const leader = "b"
+	for _, members := range [][]string{{"a", leader, "c"}, {"a", leader, "c", "d", "e"}} {
+		for _, sound := range members {
+			if sound == leader {
+				continue
+			}
+			_, m := newWorld(t, 1)
+			s, now := New(m.j, Options{Replicas: members, Jitter: noJitter}), m.now()
+			for missed := 0; ; {
+				attempt := s.Connect(now)
+				carried := attempt.Hello.Hello.Carry
+				if carried && attempt.Addr == sound {
+					break
+				}
+				if !carried && attempt.Addr != leader {
+					now.Boot += s.Disconnected(s.Receive(&wire.Down{Refusal: notLeader(0, leader)}, now), now)
+					continue
+				}
+				if carried {
+					testkit.Check(t, s.Receive(&wire.Down{CarriedTo: leader}, now))
+				}
+				s.state, s.members = shipping, members
+				s.inFlight = []flight{{end: journal.Position{Seq: 1}, sentAt: now.Boot}}
+				now.Boot += 2 * time.Second
+				err := s.checkHeard(&wire.Down{Unheard: true}, now.Boot)
+				if missed++; err == nil || missed > len(members) {
+					t.Fatalf("of %v, only %s can carry it; after %d missed batches it is with %s, and has the error %v", members, sound, missed, attempt.Addr, err)
+				}
+				now.Boot += s.Disconnected(err, now)
+			}
+		}
+	}
+}
