@@ -6,4 +6,4 @@
 
 **Fix.** It passes nobody until the time is proven, and `status` names the host that it waits for, as `cell_clock`. So after every machine in reach has rebooted, one absent host holds all tenants until it returns, leaves the minimum, or an operator runs `cell accept-clocks`.
 
-**Tests.** `TestP10TheFrontierPassesNoAbsentHostUntilTheTimeIsProven`.
+**Tests.** `TestP10TheFrontierPassesNoAbsentHostByATimeThatIsNotProven`.

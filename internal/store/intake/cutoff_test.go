@@ -12,7 +12,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -117,23 +116,30 @@ func TestTheCutoffPassesAnAbsentHostAndItsBacklogIsDueWhenItLands(t *testing.T) 
 	}
 }
 
-func TestBelowItsLevelOrWithAnUnprovenTimeTheCutoffIsTheWatermark(t *testing.T) {
-	old := newRig(t)
-	unproven, _ := newCutoffRig(t, 0)
-	for _, r := range []*rig{old, unproven} {
-		here, away := r.enrol("here"), r.enrol("away")
-		if r == unproven {
-			r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
-			r.clocks = new(celltime.Keeper)
-			r.clocks.Judge(nil, 1, r.now)
-		}
-		r.leader.Close(away.session)
-		r.keepUp(15*time.Second, here)
-		if i := slices.IndexFunc(r.log, func(e *wire.Entry) bool { return e.Cutoff != 0 || e.Cuts != nil }); i >= 0 {
-			t.Fatalf("an entry has a cutoff: %v", r.log[i])
+func TestBelowItsLevelTheCutoffIsTheWatermark(t *testing.T) {
+	r := newRig(t)
+	here, away := r.enrol("here"), r.enrol("away")
+	r.leader.Close(away.session)
+	r.keepUp(15*time.Second, here)
+	if i := slices.IndexFunc(r.log, func(e *wire.Entry) bool { return e.Cutoff != 0 || e.Cuts != nil }); i >= 0 {
+		t.Fatalf("an entry has a cutoff: %v", r.log[i])
+	}
+}
+
+// Every machine in reach has rebooted. They agree, and are all an hour fast.
+func TestTheCutoffPassesNoAbsentHostByATimeThatIsNotProven(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
+	r.keepUp(time.Second, hosts...)
+	r.rebootAll(time.Hour)
+	here := r.connect(hosts[0].again())
+	for range 150 {
+		r.keepUp(100*time.Millisecond, here)
+		if cutoff, now := r.follower.applied.Cutoff(), r.now.Wall.Add(-time.Hour); cutoff > now {
+			t.Fatalf("at %v, the cutoff is %v", now, cutoff)
 		}
 	}
-	if troubles := unproven.watermark().Troubles; len(troubles) != 1 || troubles[0].Cause != cell.CauseCellClock {
+	if troubles := r.watermark().Troubles; len(troubles) != 1 || troubles[0].Cause != cell.CauseCellClock {
 		t.Fatalf("the bills wait for the time to be proven, and the troubles are %+v", troubles)
 	}
 }

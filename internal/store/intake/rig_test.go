@@ -84,6 +84,14 @@ func (r *rig) failOver() {
 	r.restart(checkpoint)
 }
 
+// rebootAll brings the replicas back with wall clocks that have moved on by so much, and that agree on an unproven time.
+func (r *rig) rebootAll(by time.Duration) {
+	r.now = clock.Now{Wall: r.now.Wall.Add(by), Boot: time.Second}
+	r.clocks = new(celltime.Keeper)
+	r.clocks.Judge(nil, 1, r.now)
+	r.failOver()
+}
+
 func (r *rig) run(d time.Duration) {
 	for ; d > 0; d -= time.Millisecond {
 		r.now = clock.Now{Wall: r.now.Wall.Add(time.Millisecond), Boot: r.now.Boot + time.Millisecond}
