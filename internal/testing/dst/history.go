@@ -211,7 +211,7 @@ func (h *history) member(host string, epoch uint32) *producer {
 }
 
 func (h *history) land(index uint64, e *wire.Entry, rows []row) {
-	h.checkNotEarly(event.Time(e.Watermark))
+	h.checkNotEarly(event.Time(max(e.Watermark, e.Frontier, e.Cutoff)))
 	for _, r := range rows {
 		f, p := r.fact, h.member(r.Host, uint32(r.Epoch))
 		switch first, again := h.landed[f]; {

@@ -85,14 +85,14 @@ func (w *world) cellLeeway() leeway {
 	return l
 }
 
-func (h *history) checkNotEarly(watermark event.Time) {
+func (h *history) checkNotEarly(final event.Time) {
 	w := h.check.world
-	ahead := watermark.Sub(w.trueTime()) - w.allowedError()
+	ahead := final.Sub(w.trueTime()) - w.allowedError()
 	if ahead <= 0 {
 		return
 	}
 	if ahead > w.cellLeeway().late {
-		fail("P5", "the watermark is %s, so windows have closed early", show(watermark))
+		fail("P5", "the watermark, the frontier or the cutoff is %s, so windows have closed early", show(final))
 	}
 	w.reached["excuse needed: an early watermark"] = 1
 }
