@@ -87,6 +87,20 @@ func (t *leaderTerm) hostClocks(yield func(clock.Offset, bool) bool) {
 	}
 }
 
+func (c *Core) noteSurelyPast(now clock.Now) {
+	final := max(c.applied.Cutoff(), c.applied.Frontier(c.id.Window))
+	c.surelyPast = max(c.surelyPast, clock.OffsetOf(final, now.Boot))
+}
+
+// passUntil is how far the frontier and the cutoff may go without a host. Until the time is proven, all who vouch for it may be
+// wrong alike, and the host that is away right. They then trail the clock by as long as the replicas were down.
+func (c *Core) passUntil(now clock.Now) event.Time {
+	if c.term.clocks.Verdict().Unproven {
+		return min(c.term.cellClock, c.surelyPast.At(now.Boot))
+	}
+	return c.term.cellClock
+}
+
 // AcceptClocks takes an operator's word that the replicas' wall clocks are right.
 func (c *Core) AcceptClocks() error {
 	if c.term == nil {

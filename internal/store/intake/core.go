@@ -91,6 +91,8 @@ type Core struct {
 	index   uint64
 	// appliedAt is the boot time of the last applied entry. It is zero until this process has applied an entry, or has found its disk full.
 	appliedAt time.Duration
+	// surelyPast is never ahead of the true time, whatever the wall clocks say. It carries on the highest time that the log has made final.
+	surelyPast clock.Offset
 	// parsed is reused for each entry that is applied.
 	parsed entry.Entry
 	// leader is the address that Follow last gave, which may be empty.
@@ -233,6 +235,7 @@ func (c *Core) Apply(index, term uint64, data []byte, now clock.Now) {
 			panic(fmt.Sprintf("intake: committed entry %d cannot be applied: %v", index, err))
 		}
 	}
+	c.noteSurelyPast(now)
 	t := c.term
 	if t == nil || len(t.flights) == 0 || t.flights[0].index != index {
 		return

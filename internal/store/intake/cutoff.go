@@ -69,7 +69,7 @@ const (
 func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
 	t.cutter.watch(t.drops.watch.Excused(now.Boot) || max(t.waiting(now), t.lastCommitTook) >= stumble, now)
-	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), t.cellClock)
+	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), c.passUntil(now))
 	if since := now.Boot - t.cutter.chosenAt; since < max(cutEvery, time.Duration(len(t.head.Minimum()))*chooseEach) || since < chooseEvery && limit.Window(window) <= from {
 		return event.Unset
 	}
@@ -78,8 +78,7 @@ func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	for s := range t.backlog.Sessions {
 		s.account.SetPassed(billed && s.head.Bound < from)
 	}
-	// Until the time is proven, all who vouch for it may be wrong alike, and the host that is away right.
-	if limit <= from || t.clocks.Verdict().Unproven || t.cellClock.Sub(t.head.Watermark()) < passAfter {
+	if limit <= from || t.cellClock.Sub(t.head.Watermark()) < passAfter {
 		return event.Unset
 	}
 	t.cutter.jammed = t.room != ample && t.head.AwaitsCut(c.cfg.Retain, window)

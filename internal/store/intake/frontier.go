@@ -17,7 +17,7 @@ const connectWithin = 2 * time.Second
 // add to the watermark. Passing a host breaks no promise. Waiting for one spares its events a move.
 func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 	t, window := c.term, c.id.Window
-	from, to := t.head.Frontier(window), min(entryClock, t.cellClock).Window(window)
+	from, to := t.head.Frontier(window), min(entryClock, c.passUntil(now)).Window(window)
 	if to <= from || !t.head.FrontierMayRise() || now.Boot < t.nextFrontierAt {
 		return event.Unset
 	}
@@ -32,7 +32,7 @@ func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 	// After an outage thousands are passed. To judge them for each entry would leave the loop no time for their backlogs.
 	t.nextFrontierAt = now.Boot + time.Duration(passed)*chooseEach
 	if passed == len(t.head.Minimum()) { // no host vouches for the time
-		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag).Window(window)
+		to = min(to, min(entryClock, t.cellClock).Add(-ledger.IdleLag).Window(window))
 	}
 	if passed == 0 || to <= from || t.head.LowestBound() >= to {
 		return event.Unset
@@ -40,22 +40,21 @@ func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 	return to
 }
 
-// mayPass reports whether the frontier goes on without a producer.
-func (c *Core) mayPass(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
-	// Until the time is proven, all who vouch for it may be wrong alike, and the host that is away right.
-	return !c.term.clocks.Verdict().Unproven && c.mayPassByProvenTime(p, frontier, now)
+// passesOnTime reports whether the frontier goes on without a producer, and is no later for that.
+func (c *Core) passesOnTime(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
+	return !c.term.clocks.Verdict().Unproven && c.mayPass(p, frontier, now)
 }
 
 // HoldsOnlyItsTenants reports whether the tenants for which a producer has no grant go on without it.
 func (c *Core) HoldsOnlyItsTenants(p *ledger.Producer, now clock.Now) bool {
-	return c.applied.FrontierMayRise() && c.mayPass(p, c.applied.Frontier(c.id.Window), now)
+	return c.applied.FrontierMayRise() && c.passesOnTime(p, c.applied.Frontier(c.id.Window), now)
 }
 
-// awaitsProof returns a producer that the frontier, or a cutoff that is billed, would pass if the time were proven, or nil.
+// awaitsProof returns a producer that the frontier, or a cutoff that is billed, would pass sooner if the time were proven, or nil.
 func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
 	if t := c.term; t.clocks.Verdict().Unproven && now.Boot-t.began >= connectWithin {
 		for p := range t.head.Behind(t.cellClock.Add(-celltime.Tolerance)) {
-			if c.mayPassByProvenTime(p, event.Unset, now) || t.head.BilledAtCutoff() && c.lapseOf(p, now) == away {
+			if c.mayPass(p, event.Unset, now) || t.head.BilledAtCutoff() && c.lapseOf(p, now) == away {
 				return p
 			}
 		}
@@ -63,7 +62,8 @@ func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
 	return nil
 }
 
-func (c *Core) mayPassByProvenTime(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
+// mayPass reports whether the frontier goes on without a producer.
+func (c *Core) mayPass(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
 	if p.Grants.HasAll() || c.isLeavingJam(p, now) {
 		return false
 	}
@@ -91,7 +91,7 @@ func (c *Core) TenantWatermark(tenant string, now clock.Now) (cell.Watermark, er
 		if max(p.Bound, p.Grants.From(tenant)) < end {
 			return true
 		}
-		return p.Bound < end && frontier < end && !c.mayPass(p, frontier, now)
+		return p.Bound < end && frontier < end && !c.passesOnTime(p, frontier, now)
 	}, now)
 	w.Watermark = at
 	return w, err

@@ -154,7 +154,7 @@ func (v *View) remedy(h cell.Holder) string {
 	if h.Cause == cell.CauseStoreFull {
 		return strings.Replace(remedy, "{readers}", freeReaders(v.Leader.Readers()), 1)
 	}
-	store := "--store " + strings.Join(v.Replicas(), ",")
+	store := v.storeFlag()
 	return strings.NewReplacer(
 		"{store}", store,
 		"{confirm}", confirmCommand(v.Replicas()),
@@ -162,6 +162,8 @@ func (v *View) remedy(h cell.Holder) string {
 		"{lose}", fmt.Sprintf("`plimsoll host declare-lost %s --epoch %d %s --reason TEXT`", h.Host, h.Epoch, store),
 	).Replace(remedy)
 }
+
+func (v *View) storeFlag() string { return "--store " + strings.Join(v.Replicas(), ",") }
 
 // ConfirmAdvice tells an operator how to end a recovery.
 func ConfirmAdvice(replicas []string) string {

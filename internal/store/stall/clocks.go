@@ -20,7 +20,7 @@ func (v *View) Ahead() time.Duration {
 
 // Troubles lists what is wrong with the cell's time. No holder would show that in a cell with no producers.
 // doubtingCopy names a host of whose journal a copy does not know the time, or is empty. awaitsProof is a
-// producer that the frontier would pass if the time were proven, or nil.
+// producer that the frontier would pass sooner if the time were proven, or nil.
 func (v *View) Troubles(doubtingCopy string, awaitsProof *ledger.Producer) (troubles []cell.Trouble) {
 	add := func(cause cell.Cause, detail string) {
 		troubles = append(troubles, cell.Trouble{Cause: cause, Detail: detail, Remedy: v.remedy(cell.Holder{Cause: cause})})
@@ -35,7 +35,11 @@ func (v *View) Troubles(doubtingCopy string, awaitsProof *ledger.Producer) (trou
 		add(cell.CauseCellClock, fmt.Sprintf("a copy of the journal of %s does not know the time, and lands nothing", doubtingCopy))
 	}
 	if awaitsProof != nil && len(troubles) == 0 {
-		add(cell.CauseCellClock, fmt.Sprintf("no machine has carried the time through a reboot, so every tenant waits for %s to agree with it", awaitsProof.Host))
+		troubles = append(troubles, cell.Trouble{
+			Cause:  cell.CauseCellClock,
+			Detail: fmt.Sprintf("no machine has carried the time through a reboot, so until %s agrees with it, every bill is late by as long as the replicas were down", awaitsProof.Host),
+			Remedy: "bring the host's agent back; or check the replicas' clocks, and if they are right, run `plimsoll cell accept-clocks " + v.storeFlag() + "`",
+		})
 	}
 	if ahead := v.Ahead(); ahead > aheadAfter {
 		add(cell.CauseWatermarkAhead, fmt.Sprintf("the watermark is %v ahead of the clocks", ahead.Round(time.Second)))

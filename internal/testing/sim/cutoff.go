@@ -24,7 +24,7 @@ func (r *run) sampled(tenant string) bool {
 	return r.Workload.AtCutoff() && (r.sample == nil || r.sample[tenant])
 }
 
-// proveTime vouches for the clocks after their jump over a backlog. A cell passes no host while its time is unproven.
+// proveTime vouches for the clocks after their jump over a backlog. A cell passes no host by a time that is unproven.
 func (o *observer) proveTime(ctx context.Context) error {
 	if !o.Workload.AtCutoff() || o.Workload.Backlog.Hosts == 0 {
 		return nil

@@ -43,6 +43,10 @@ var bugs = []bug{
 	{"mtu: only a hello shows that a follower is up", "store/consensus/health.go", " || c.muffled(m)", ""},
 	{"mtu: a follower that has died is still up", "store/consensus/health.go", "max(asOf-peerSilence, p.at)", "max(asOf-time.Hour, p.at)"},
 
+	// A power cut that leaves a host off.
+	{"unproven: the cutoff goes by the clocks", "store/intake/cutoff.go", "c.passUntil(now)", "t.cellClock"},
+	{"unproven: the frontier goes by the clocks", "store/intake/frontier.go", "c.passUntil(now)", "t.cellClock"},
+
 	// A power cut that leaves a replica off.
 	{"blackout: a silent clock is forgotten", "store/consensus/celltime.go", "c.clocks.last[p.id] = r", "c.clocks.last[p.id] = celltime.Reading{Wall: c.now.WallOffset()}"},
 	{"blackout: a restart forgets a dispute", "store/consensus/celltime.go", "maps.Copy(c.clocks.last, stored.Disputes)", ""},
@@ -406,6 +410,9 @@ var (
 )
 
 var byHand = map[string]test{
+	"unproven: the cutoff goes by the clocks":   {"store/intake", "TestTheCutoffPassesNoAbsentHostByATimeThatIsNotProven"},
+	"unproven: the frontier goes by the clocks": {"store/intake", "TestP10TheFrontierPassesNoAbsentHostByATimeThatIsNotProven"},
+
 	"mtu: only a hello shows that a follower is up": {"store/consensus", "TestBug5125ALeaderThatHearsOnlyHeartbeatsStepsDown"},
 	"mtu: a follower that has died is still up":     {"store/consensus", "TestALeaderThatHearsOnlyHeartbeatsStaysIfNoMajorityIsLeftWithoutIt"},
 
