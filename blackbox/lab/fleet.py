@@ -95,6 +95,7 @@ class Fleet:
         billers.change("cells", a.cells - bool(billers.visit))
         self.on("pg", "up")
         self.until("pg", "close its first window", lambda: has_closed(billers))
+        self.stop_joined()
         self.add("lite", biller="biller-b", second=True).change("flags", self.closing_flags("lite"))
         self.origin, self.rng = time.time() + 4 * a.cells, random.Random(a.seed)
         self.end = self.origin + a.seconds
@@ -121,7 +122,7 @@ class Fleet:
         return n.tls_client(n.address("tally"), 2).call("GET", path)[0]
 
     def join_hosts(self) -> None:
-        """Three hosts start before their signer, and one is killed while it joins. Their agents then stop until the load begins."""
+        """Three hosts start before their signer, and one is killed while it joins."""
         tls, names = self.root + "/tls", ["c0j1", "c0j2", "c0j3"]
         for command in (
             ["signer", f"--out={tls}/signer", "--addr=127.0.0.1"],
@@ -141,7 +142,12 @@ class Fleet:
         for name in names:
             assert self.until(name, "join", lambda: self.agent(name).get("connected"))
             self.joined[name] = self.agent(name)["host"]
-        self.on(names, "down", "agent")
+
+    def stop_joined(self) -> None:
+        """Stops the joined agents until the load begins. They hold the watermark meanwhile, and the judge must know of their absence."""
+        for name, host in self.joined.items():
+            note(self.nodes[name], "down", args=["agent"], hosts=[host])
+            processes.down(self.nodes[name], "agent")
 
     def start_cell(self, c: int) -> None:
         addrs, has_spare = self.addrs[c], "spare" in self.args.lanes
