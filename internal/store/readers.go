@@ -59,7 +59,7 @@ func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) 
 	if err := httpapi.Decode(w, r, &body); err != nil {
 		return nil, err
 	}
-	at, err := s.position(body.Cursor)
+	at, err := feed.Position(source{s.replica, s}, s.identity(), body.Cursor)
 	if err != nil {
 		return nil, err
 	}
@@ -92,27 +92,6 @@ func (s *server) readerProgress(w http.ResponseWriter, r *http.Request) (any, er
 	return onLoop(r.Context(), s, func(now clock.Now) (any, error) {
 		return nil, s.core.Progress(intake.Registration{Name: name, Owner: owner, Cursor: at}, now)
 	})
-}
-
-// position reads a cursor that must lie in the retained log.
-func (s *server) position(text string) (cell.Cursor, error) {
-	id, first := s.identity(), s.replica.FirstIndex()
-	if text == "" {
-		oldest, err := feed.Oldest(source{s.replica, s})
-		return id.Cursor(oldest), err
-	}
-	at, err := cell.ParseCursor(text)
-	if err == nil {
-		at, err = id.Accept(at)
-	}
-	switch {
-	case err != nil:
-	case at.Index < first:
-		err = cell.Errorf(cell.CursorExpired, "the events at the cursor are past retention and have been deleted")
-	case at.Index > s.replica.Applied()+1:
-		err = cell.Errorf(cell.BadCursor, "the cursor is beyond the end of the log")
-	}
-	return at, err
 }
 
 func (s *server) deleteReader(_ http.ResponseWriter, r *http.Request) (any, error) {

@@ -51,6 +51,26 @@ func checkRetained(src Source, index uint64) error {
 	return err
 }
 
+// Position reads the cursor of a reader that registers, which must be one that a read can begin at. An empty text means the Oldest.
+func Position(src Source, id Identity, text string) (cell.Cursor, error) {
+	if text == "" {
+		oldest, err := Oldest(src)
+		return id.Cursor(oldest), err
+	}
+	at, err := cell.ParseCursor(text)
+	if err == nil {
+		at, err = id.Accept(at)
+	}
+	switch {
+	case err != nil:
+	case at.Index > src.Applied()+1:
+		err = cell.Errorf(cell.BadCursor, "the cursor is beyond the end of the log")
+	case cell.CodeOf(checkRetained(src, at.Index)) == cell.CursorExpired: // an entry that is only damaged must still be kept
+		err = cell.Errorf(cell.CursorExpired, "the events at the cursor are past retention and have been deleted")
+	}
+	return at, err
+}
+
 // lookBackBytes is read in much less than a heartbeat.
 const lookBackBytes = 4 << 20
 

@@ -271,3 +271,18 @@ func TestBug5400ACursorWhoseDefinitionsAreGoneIsRefusedBeforeItsStreamOpens(t *t
 		}
 	}
 }
+
+func TestBug5500AReaderCannotRegisterWhereTheDefinitionsAreGone(t *testing.T) {
+	h := numberedHistory(t, 0)
+	h.replica.Dropped.Store(300)
+	id, oldest := testkit.Must(h.replica.Identity()), testkit.Must(feed.Oldest(h.replica))
+	if oldest <= h.replica.FirstIndex() {
+		t.Fatal("every retained entry can be read")
+	}
+	for index := h.replica.FirstIndex() - 1; index <= h.replica.Applied()+1; index++ {
+		_, err := feed.Position(h.replica, id, feedtest.Cursor(index).String())
+		if index < oldest && cell.CodeOf(err) != cell.CursorExpired || index >= oldest && err != nil {
+			t.Errorf("readers begin at entry %d, and a registration at %d gets %v", oldest, index, err)
+		}
+	}
+}
