@@ -38,7 +38,7 @@ func (s *server) flyCanary(ctx context.Context) {
 
 // pass waits its turn in each of the queues, and takes nothing.
 func (a *admission) pass(ctx context.Context) error {
-	for _, budget := range []*semaphore.Weighted{a.medium, a.large} {
+	for _, budget := range []*semaphore.Weighted{a.medium, a.large, a.slow} {
 		if err := budget.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func (r *idleRole) takeNext() (hello *wire.Up, goesOn bool) {
 	if _, err := r.conn.NextSize(); err != nil { // with no deadline
 		return nil, false
 	}
-	up, release, err := r.admission.receive(r.ctx, r.conn, largeFrame, shipTimeout, func() {})
+	up, release, err := r.admission.receive(r.ctx, r.conn, largeFrame, shipTimeout, false, func() {})
 	if err != nil {
 		return nil, false
 	} else if up.Hello != nil {

@@ -20,6 +20,8 @@ type sessionRole struct {
 	paths   *trunk.Session
 	// checker is set before the welcome is sent, and so before the host can send a batch by either path.
 	checker atomic.Pointer[intake.Checker]
+	// backlog is true if the host's last report, by either path, had one.
+	backlog atomic.Bool
 
 	// Only write uses these. answer gets the welcome or refusal once that has been sent, or nil if the connection has failed first.
 	// It is nil afterwards. members is the replicas as the host last heard them.
@@ -52,13 +54,13 @@ func (r *sessionRole) takeSmall(up *wire.Up) bool {
 	m, small := checker.CheckSmall(up)
 	return small && r.paths.TryReceive(up, func() {
 		checker.Pass(m)
-		r.queue(m, func() {})
+		r.queue(up, m, func() {})
 	})
 }
 
 func (r *sessionRole) takeNext() (hello *wire.Up, goesOn bool) {
 	arriving := func() { r.replica.Do(func(now clock.Now) { r.core.Arriving(r.session, now) }) }
-	up, release, err := r.admission.receive(r.ctx, r.conn, largeFrame, shipTimeout, arriving)
+	up, release, err := r.admission.receive(r.ctx, r.conn, largeFrame, shipTimeout, r.backlog.Load(), arriving)
 	if err == nil {
 		r.paths.Receive(up, release)
 		r.replica.Wake()
@@ -68,11 +70,14 @@ func (r *sessionRole) takeNext() (hello *wire.Up, goesOn bool) {
 
 // check takes the session's next message, from either path.
 func (r *sessionRole) check(up *wire.Up, release func()) {
-	r.queue(r.admission.check(*r.checker.Load(), up), release)
+	r.queue(up, r.admission.check(*r.checker.Load(), up), release)
 }
 
 // queue leaves it to whoever read the message to wake the loop.
-func (r *sessionRole) queue(m intake.Message, release func()) {
+func (r *sessionRole) queue(up *wire.Up, m intake.Message, release func()) {
+	if up.Report != nil {
+		r.backlog.Store(up.Report.BacklogBytes > 0)
+	}
 	r.replica.Queue(func(now clock.Now) {
 		r.core.Receive(r.session, m, now)
 		release()

@@ -112,7 +112,7 @@ func (h *hostConn) enter() *wire.Up {
 	if h.conn.Adopt() != nil {
 		return nil
 	}
-	first, release, err := h.admission.receive(h.ctx, h.conn, helloFrame, helloTimeout, func() {})
+	first, release, err := h.admission.receive(h.ctx, h.conn, helloFrame, helloTimeout, false, func() {})
 	if err != nil {
 		return nil
 	}
