@@ -6,7 +6,7 @@
 
 **Showed.** The mapping's `from` was too late, and was corrected. Stripe had 1 token of 5,001, with nothing listed.
 
-**Cause.** Skipped rows, and waiting events that `from` dropped, left no record.
+**Cause.** Skipped rows left no record.
 
 **Fix.** The state records their windows, and lists as `skipped` those that the present `from` includes. `--start-over` sends them, and clears each as its marker comes.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Two lookups and a write for each skipped row. What 0.6.0 skipped has no record.
 
-**Tests.** `TestBug5043WindowsThatFromSkippedAreListedOnceItIncludesThem`.
+**Test.** `TestBug5043WindowsThatFromSkippedAreListedOnceItIncludesThem`.
