@@ -21,7 +21,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [13](bug-013-no-room-for-the-first-time.md) | agent | closed | a full event lost its true time | `TestP9AnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime` |
 | [14](bug-014-a-paused-cell-lent-its-time.md) | checks | closed | a paused cell outvoted right clocks | `TestP9APausedCellDoesNotOutvoteARebootedHost` |
 | [15](bug-015-a-retry-revived-a-dead-sandbox.md) | agent | closed | a retry revived a sandbox that a reboot had ended | `TestP9ARetryFromBeforeARebootRevivesNothing` |
-| [16](bug-016-frontier-by-an-unproven-clock.md) | store | closed | the frontier went by an unproven clock | `TestP10TheFrontierPassesNoAbsentHostUntilTheTimeIsProven` |
+| [16](bug-016-frontier-by-an-unproven-clock.md) | store | closed | the frontier went by an unproven clock | `TestP10TheFrontierPassesNoAbsentHostByATimeThatIsNotProven` |
 | [17](bug-017-the-watchdog-killed-a-long-shift.md) | agent | closed | the watchdog killed a long shift | `TestP1ALongBacklogIsShiftedInStepsWhileAppendsGoOn` |
 | [18](bug-018-a-retry-on-another-journal.md) | agent | closed | a retry on a restored or new journal landed again |  |
 | [19](bug-019-forgotten-ids.md) | agent | closed | a retry with a time was saved twice | `TestP1ASlowClockLetsNoForgottenIDThrough` |
@@ -980,7 +980,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | closed | with no tracker, a suspension was charged in silence | `TestBug3305AnUntrackedEventThatChargesASuspensionIsMarked` |
 | [3320](bug-3320-a-replacement-lost-the-id-prefix.md) | biller | closed | a replacement database lost the id prefix | `TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2` |
 | [3321](bug-3321-a-recovered-cell-took-a-mistyped-database.md) | biller | closed | a recovered cell took a mistyped database | `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase` |
-| [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyItsBillerSpeaksForADatabase` |
+| [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase` |
 | [3340](bug-3340-a-lost-edit-charged-twice-in-silence.md) | delivery | closed | an edit that was lost with the state charged twice in silence | `TestAStateThatWentBackWithAnEditOfItsMappingStops` |
 | [3341](bug-3341-an-earlier-trial-was-charged.md) | delivery | closed | usage of an earlier free trial was charged | `TestUsageThatAnEarlierTrialMayCoverWaitsForAPerson` |
 | [3342](bug-3342-an-invoices-difference-was-listed-thrice.md) | delivery | closed | one invoice's difference was listed up to three times | `TestOnlyARealDifferenceIsListedAfterThePeriodsBeginAnewAndOnlyOnce` |
@@ -1023,7 +1023,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3820](bug-3820-a-retry-did-not-wait-for-a-journal-that-came-back.md) | store | closed | a retry did not wait for a forgotten journal that came back later | `TestCutoff` |
 | [3821](bug-3821-a-lookback-filled-a-small-store.md) | store | closed | a lookback filled a small store | `TestAReturnLargerThanTheStoreDrains` |
 | [3840](bug-3840-a-standby-took-over-from-a-busy-leader.md) | biller | closed | a standby took over from a leader that was writing | `TestBug3840ALeaderThatWritesIsNotSilentThoughItsRenewalsAreHeldUp` |
-| [3841](bug-3841-a-late-event-made-a-close-wait.md) | biller | **open** | one late event made a close wait for the whole state | `TestBug3841ALoadAfterATakeoverReadsNoCell` |
+| [3841](bug-3841-a-late-event-made-a-close-wait.md) | biller | closed | one late event made a close wait for the whole state | `TestBug3841ALoadAfterATakeoverReadsNoCell` |
 | [3860](bug-3860-a-full-store-passed-every-host.md) | store | closed | a full store passes every host, window after window | `TestBug3860AFullStoreThatNoCloseCanFreePassesNoHealthyHost` |
 | [3861](bug-3861-an-adoption-filled-a-small-store.md) | store | closed | an adoption during a return fills a small store for good | `TestBug3861AHostThatLeavesWaitsIfTheKnownBacklogsCouldNotFollowIt` |
 | [3880](bug-3880-a-lost-passed-host-was-said-to-be-billed.md) | biller | closed | `bills` said that a lost host's usage had been billed | `TestBug3880APassedHostThatWasLostIsNotSaidToHaveBeenBilled` |
@@ -1031,16 +1031,16 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3960](bug-3960-a-large-biller-is-slow-to-catch-up.md) | biller | closed | a large biller was slow to catch up | `TestBug3960CostlyCollectionsAreMadeRarer` |
 | [3961](bug-3961-a-starved-full-store-can-pass-max-bytes.md) | store | **open** | a starved, full store can pass `--max-bytes` | `TestP1RetentionDropsSegmentsAndTheCellGoesOn` |
 | [3962](bug-3962-a-simulated-clock-stood-while-lanes-waited.md) | delivery | closed | a simulated clock stood while Stripe's lanes waited | `TestAStripeStateOfRelease4GoesOnToExactInvoices` |
-| [3980](bug-3980-a-changed-label-charged-an-ended-pod.md) | collect | closed | a changed label charged a pod after its end | `TestALabelThatChangesAddsNoTime` |
-| [3981](bug-3981-a-paused-collector-charged-for-its-pause.md) | collect | closed | a paused collector charged a cgroup for the pause | `TestACgroupThatEndsInAPauseIsNotChargedForIt` |
-| [3982](bug-3982-a-lost-book-billed-twice.md) | collect | closed | a collector that lost its state billed twice | `TestAPodKeepsItsTenantThroughALostBook` |
+| [3980](bug-3980-a-changed-label-charged-an-ended-pod.md) | collect | closed | a changed label charged a pod after its end |  |
+| [3981](bug-3981-a-paused-collector-charged-for-its-pause.md) | collect | closed | a paused collector charged a cgroup for the pause |  |
+| [3982](bug-3982-a-lost-book-billed-twice.md) | collect | closed | a collector that lost its state billed twice |  |
 | [4000](bug-4000-a-stream-never-gave-up.md) | store | closed | a stream never gave up on an entry that no replica could read | `TestBug4000AStreamGivesUpOnReplicasThatOpenItAndCannotGoOn` |
 | [4001](bug-4001-the-archiver-stalls-in-silence-at-damage.md) | archive | closed | the archiver stalls in silence at damage | `TestBug4001TheFirstFailureToReadAWindowIsReported` |
 | [4020](bug-4020-a-void-missed-an-adjustment-of-its-first-window.md) | biller | closed | A void missed an adjustment of its first window | `TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment` |
-| [4021](bug-4021-a-void-missed-a-late-meter-that-a-recovery-lost.md) | biller | closed | A void missed a late meter that a recovery had lost | `TestBug4021AVoidIsRefusedIfARecoveryMayHaveLostALateMeter` |
+| [4021](bug-4021-a-void-missed-a-late-meter-that-a-recovery-lost.md) | biller | closed | A void missed a late meter that a recovery had lost |  |
 | [4022](bug-4022-two-steps-of-the-backup-page-misled.md) | biller | closed | Two steps of the page on backups misled | `TestBug2272ARestoreWithoutBothTablesOfLinesIsRefused` |
 | [4023](bug-4023-a-test-of-the-fleet-page-needed-a-quick-browser.md) | checks | closed | A test of the fleet page needed a quick browser | `TestTheFleetPagePlotsATenantsWindowsAndShowsItsNamesAsText` |
-| [4024](bug-4024-a-repeated-amendment-can-reach-a-receiver-twice.md) | biller | closed | a repeated amendment can reach a receiver twice | `TestBug4024AnAmendmentThatIsRepeatedAfterAllIsRestoredIsChargedOnce` |
+| [4024](bug-4024-a-repeated-amendment-can-reach-a-receiver-twice.md) | biller | closed | a repeated amendment can reach a receiver twice |  |
 | [4040](bug-4040-the-programs-pages-met-a-peak-of-the-heap.md) | agent | closed | the program's pages met a peak of the heap | `TestTheAgentStaysIn64MiBAtEveryLimit` |
 | [4041](bug-4041-a-frozen-delivery-stopped-the-bills.md) | delivery | closed | a frozen delivery to Stripe stopped the bills | `TestBug4041TheLeadingBillerWritesADeliverysMark` |
 | [4042](bug-4042-a-restart-during-a-reading-holds-the-watermark.md) | agent | closed | a restart during the reading of ids holds the watermark | `TestBug4042ANewJournalThatRestartsInItsReadingTakesNoEventBeforeItsWelcome` |
@@ -1049,9 +1049,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [4062](bug-4062-a-new-archive-lacked-its-first-definitions.md) | archive | closed | a new archive lacked the definitions of its oldest windows | `TestBug4062TheLogOfUnarchivedWindowsHasItsDefinitions` |
 | [4063](bug-4063-glossaries-outgrew-their-limit.md) | store | closed | glossaries outgrew their limit on memory | `TestBug4063GlossariesStayWithinTheirMemoryAsTheyGrow` |
 | [4080](bug-4080-backups-stop-at-the-upgrade.md) | biller | closed | a backup's role could not dump an upgraded database | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
-| [4100](bug-4100-a-relabelled-pod-was-billed-twice.md) | collect | closed | a relabelled pod was billed twice after a lost or restored state | `TestARelabelledPodIsBilledOnceAfterItsBookIsLostOrRestored` |
-| [4101](bug-4101-a-restored-state-counted-cpu-again.md) | collect | closed | a restored state counted CPU time again | `TestSeededRestoresCountNothingAgain` |
-| [4102](bug-4102-a-recent-backup-of-a-collector-relies-on-ids.md) | collect | closed | a recent backup of a collector's state relies on ids | `TestBug4102ARecentBackupCountsNothingAgainOnceItsIDsAreForgotten` |
+| [4100](bug-4100-a-relabelled-pod-was-billed-twice.md) | collect | closed | a relabelled pod was billed twice after a lost or restored state |  |
+| [4101](bug-4101-a-restored-state-counted-cpu-again.md) | collect | closed | a restored state counted CPU time again |  |
+| [4102](bug-4102-a-recent-backup-of-a-collector-relies-on-ids.md) | collect | closed | a recent backup of a collector's state relies on ids |  |
 | [4110](bug-4110-a-test-asked-for-a-window-that-it-had-passed.md) | store | closed | a test asked for a window that its reader had passed | `TestHistoryGivesWayOnlyOnceItsReaderHasPassedIt` |
 | [4200](bug-4200-the-last-second-of-a-full-disk-never-aged.md) | store | closed | the last second of a full disk's log never aged | `TestAStoreThatOneOldSegmentHasFilledFreesIt` |
 | [4201](bug-4201-a-closing-host-waited-for-its-connections-in-the-wrong-order.md) | agent | closed | a closing host waited for its connections in the wrong order | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
@@ -1060,7 +1060,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [4221](bug-4221-two-simulated-machines-each-destroyed-a-follower.md) | simulator | closed | two of the simulator's machines each destroyed a follower | `TestSeveralMachinesRunSparesAStandbyAndChurn` |
 | [4222](bug-4222-a-test-forbade-the-mark-of-a-long-absence.md) | trackers | closed | a test forbade the mark that a long absence earns |  |
 | [4223](bug-4223-a-healed-network-delivered-the-damaged-event.md) | agent | closed | a healed network delivered the event that a test had damaged | `TestP11AnUnconfirmedEventThatCannotBeReadIsOwedByNobodyAndItsIDIsForgotten` |
-| [4240](bug-4240-a-state-restored-with-its-journal.md) | collect | closed | a collector's state that was restored with its journal counted again | `TestBug4240ARestoredJournalVouchesForNoState` |
+| [4240](bug-4240-a-state-restored-with-its-journal.md) | collect | closed | a collector's state that was restored with its journal counted again |  |
 | [4241](bug-4241-a-renew-a-day-before-its-sandbox.md) | trackers | closed | a tracker renewed a sandbox a day before it began | `TestBug4241ATakeWhoseIDIsForgottenEarlyIsRestatedAtItsOwnTime` |
 | [4260](bug-4260-a-note-of-a-drop-deleted-staged-pages.md) | biller | closed | noting a dropped host deleted a window's staged pages | `TestBug4260PagesAreKeptWhileTheHeadIsLocked` |
 | [4280](bug-4280-a-failover-waited-for-tcps-doubling-timeouts.md) | store | closed | a large cell's failover waited for TCP's doubling timeouts | `TestBug4280AMessageThatIsLostAgainAndAgainIsResentAtASteadyPace` |
@@ -1070,5 +1070,114 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [4360](bug-4360-a-dropped-rack-read-the-whole-log.md) | agent | closed | a dropped rack read the whole log | `TestBug4360ADroppedJournalReadsNoLogForItsOwnLastEvents` |
 | [4361](bug-4361-the-checker-wanted-an-epoch-named-before-it-began.md) | simulator | closed | the checker wanted an epoch named before it began | `TestBug4361OnlyAnEpochThatEnrolledAfterACutNeedNotBeNamedInIt` |
 | [4362](bug-4362-a-trickle-of-backlog-from-each-cell.md) | store | **open** | a trickle of backlog from each cell | `TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare` |
-| [4400](bug-4400-a-long-listing-in-short-windows-stalls-the-biller.md) | biller | **open** | a long listing in short windows stalls the biller | `TestBug4400AListingCostsTheSameForAnyNumberOfWindows` |
-| [4401](bug-4401-a-restored-collector-dropped-its-refused-meters-in-quadratic-time.md) | collect | closed | a restored collector dropped its refused meters in quadratic time | `TestBug4401RefusedMetersAreNotEachGivenAgainWithAllTheOthers` |
+| [4400](bug-4400-a-long-listing-in-short-windows-stalls-the-biller.md) | biller | closed | a long listing in short windows stalled the biller | `TestBug4400AListingCostsTheSameForAnyNumberOfWindows` |
+| [4401](bug-4401-a-restored-collector-dropped-its-refused-meters-in-quadratic-time.md) | collect | closed | a restored collector dropped its refused meters in quadratic time |  |
+| [5000](bug-5000-replacement-takes-the-wrong-ids.md) | biller | closed | a replacement takes a trial database's ids | `TestBug5000ANewDatabaseDoesNotGuessWhoseIDsItTakes` |
+| [5001](bug-5001-replacement-forgets-the-cutoff.md) | biller | closed | a second replacement forgets the cutoff | `TestBug5001DatabasesWithNoPrefixShareTheirChanges` |
+| [5002](bug-5002-cut-off-twin-closes-otherwise.md) | biller | closed | a twin that was cut off gives other amounts under the same ids | `TestBug5002ATwinThatWasCutOffClosesNothingUntilItHasHeardOfChanges` |
+| [5003](bug-5003-split-bills-late-meters-again.md) | biller | closed | a database that follows another with fewer cells bills late meters again | `TestBug5003ADatabaseThatFollowsAnotherWithFewerCellsGoesByItsChanges` |
+| [5004](bug-5004-copys-cutoff-reaches-the-original.md) | biller | closed | a copy's trial of the cutoff reaches the original | `TestBug5004ACopyChangesTheSettingOnlyOnceItsOriginalIsRemoved` |
+| [5005](bug-5005-flag-taken-out-still-passes.md) | biller | closed | a window passes hosts after the flag was taken out | `TestCutoffBills` |
+| [5006](bug-5006-kafka-started-over-under-other-ids.md) | delivery | closed | Kafka was sent all history again under other ids | `TestBug5006ATopicGetsNothingOfADatabaseWhoseIdsBeginOtherwise` |
+| [5007](bug-5007-expired-cuts-close-as-empty.md) | biller | closed | windows whose cuts have expired close as empty | `TestBug5007ANewDatabaseClosesNoWindowWhoseCutIsGone` |
+| [5008](bug-5008-quiet-stall-hides-a-loss.md) | biller | closed | turning the cutoff on in a quiet stall hides passed hosts and a loss | `TestBug5008TheCutoffEndsAQuietStallWithTheWindowsCuts` |
+| [5009](bug-5009-from-after-a-recovery.md) | biller | closed | after a recovery, a database that follows with --from loses a passed host's usage | `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost` |
+| [5010](bug-5010-restore-at-the-cutoff-drops-billed-events.md) | biller | closed | a restored database at the cutoff drops billed events in silence | `TestBug5010AWindowThatIsProvenWithoutBilledEventsStopsADatabaseThatNeverHadThem` |
+| [5011](bug-5011-rebuilt-database-moves-late-meters.md) | biller | closed | after a recovery, a new or restored database bills late meters in other rows | `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost` |
+| [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md) | biller | closed | a cell that was lost near a window's end took billed events with it | `TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd` |
+| [5013](bug-5013-billed-events-never-land-again.md) | store | **open** | events that were billed before a recovery never land again | `TestBug5013AnEventThatWasBilledBeforeARecoveryLandsWhenItsDiskTurnsUp` |
+| [5014](bug-5014-the-advice-overwrote-an-intact-copy.md) | operating | closed | the advice overwrote an intact copy | `TestBug5014TheAdviceForAnUnsealedBackupLandsTheDamagedEvents` |
+| [5015](bug-5015-a-timeout-defeated-synchronous-replication.md) | biller | closed | the biller's timeout defeated synchronous replication | `TestBug5015ACommitThatIsGivenUpStillWaitsForTheSynchronousStandby` |
+| [5016](bug-5016-a-later-life-disproved-a-forced-reap.md) | biller | closed | a later life disproved a forced reap |  |
+| [5020](bug-5020-a-stop-just-before-its-start.md) | trackers | closed | a stop that was dated just before its start cost a lease |  |
+| [5021](bug-5021-a-late-stop-after-a-resize.md) | trackers | closed | a resize woke a sandbox that had stopped just before it |  |
+| [5022](bug-5022-a-rounded-history-reordered-changes.md) | trackers | closed | a rounded history put a change before the one that it followed |  |
+| [5023](bug-5023-a-step-back-after-a-crash-reordered-changes.md) | agent | closed | a step back just after a crash reordered changes |  |
+| [5024](bug-5024-a-late-take-ran-free-after-a-crash.md) | trackers | closed | a late take ran free if the agent died before it answered |  |
+| [5025](bug-5025-a-saved-resize-was-reported-refused.md) | trackers | closed | a saved resize was reported as refused |  |
+| [5026](bug-5026-a-reused-id-was-dropped.md) | trackers | closed | a history could reuse the id of a late change |  |
+| [5027](bug-5027-a-new-epoch-refused-meters-that-waited.md) | trackers | closed | a new epoch refused the meters that had waited |  |
+| [5028](bug-5028-a-meter-that-gained-an-id-counted-twice.md) | trackers | closed | a meter that gained an id counted twice |  |
+| [5029](bug-5029-an-agent-went-back-and-doubled-meters.md) | agent | closed | an agent went back a release and doubled its meters | `TestBug5029NoReleaseOpensAJournalThatItWouldMisread` |
+| [5030](bug-5030-a-takeover-zeroed-an-inherited-size.md) | trackers | closed | a takeover renewed an inherited size as 0 | `TestBug3400AClientsSandboxRunsOnUnderANewJournal` |
+| [5031](bug-5031-a-long-absence-charged-a-dead-sandbox.md) | trackers | closed | a long absence was charged for a dead sandbox |  |
+| [5032](bug-5032-an-end-as-of-now-charged-the-absence.md) | trackers | closed | an end as of now charged a daemon's absence |  |
+| [5033](bug-5033-a-quick-reboot-charged-the-outage.md) | agent | closed | a quick reboot charged the outage |  |
+| [5034](bug-5034-a-reboot-with-no-event-was-charged.md) | agent | closed | a reboot was charged if no event followed it |  |
+| [5035](bug-5035-a-daemon-in-a-time-namespace.md) | trackers | closed | a daemon in a time namespace was misdated |  |
+| [5040](bug-5040-a-trial-beside-a-paid-plan.md) | delivery | closed | a trial beside a paid subscription dropped its corrections | `TestBug5040ATrialBesideAPaidSubscriptionMakesNothingFree` |
+| [5041](bug-5041-a-new-price-made-paid-time-free.md) | delivery | closed | a new price made another product's trial cover paid time | `TestBug5041ANewPriceMakesNoEarlierTimeFree` |
+| [5042](bug-5042-an-unbilled-tenant-lost-its-refund.md) | delivery | closed | a tenant that became unbilled lost its refund | `TestBug5042ARefundOfATenantThatIsNowUnbilledIsListed` |
+| [5043](bug-5043-a-corrected-from-sent-nothing.md) | delivery | closed | windows that a wrong `from` had skipped vanished | `TestBug5043WindowsThatFromSkippedAreListedOnceItIncludesThem` |
+| [5044](bug-5044-cancelled-usage-was-listed-twice.md) | delivery | closed | a cancelled subscription's usage was listed twice | `TestBug5044TheUsageOfACancelledPeriodIsListedOnce` |
+| [5045](bug-5045-a-new-subscription-gave-a-false-difference.md) | delivery | closed | a new subscription gave a false difference | `TestBug5045ANewSubscriptionsUsageIsNotMissedOnTheOldOnesInvoice` |
+| [5050](bug-5050-an-upgrade-cleared-the-views-options.md) | biller | closed | an upgrade cleared the views' options | `TestBug5050AnUpgradeKeepsTheViewsOptions` |
+| [5051](bug-5051-reader-reports-a-false-database.md) | access | closed | a reader reports a false database to a new cell | `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase` |
+| [5052](bug-5052-reader-drops-a-cell.md) | access | closed | a reader drops a cell, or moves the biller's position | `TestBug5052AReaderNeitherDropsACellNorTouchesADatabasesPosition` |
+| [5053](bug-5053-clients-ignored-the-certificates-cell.md) | access | closed | two clients accepted another cell's certificate | `test_bug_5053_a_certificate_of_another_cell_is_refused` |
+| [5060](bug-5060-a-late-pause-was-listed-as-unwatched.md) | trackers | closed | a late pause was listed as `unwatched` | `TestBug5060NoWindowListsARenewThatALatePauseOverrules` |
+| [5062](bug-5062-an-old-image-hid-a-loss.md) | biller | closed | an old image hid a loss | `TestBug3015BillsSaysThatALostHostHasSinceBeenBilled` |
+| [5063](bug-5063-verify-hid-an-earlier-epochs-damage.md) | agent | closed | `journal verify` hid an earlier epoch's damage | `TestBug5063VerifyShowsTheDamageThatAnEarlierEpochStallsFor` |
+| [5064](bug-5064-followers-were-not-told-of-a-setback.md) | readers | closed | followers were not told of a setback | `TestBug5064AFollowerIsToldOfEachSetbackOnce` |
+| [5065](bug-5065-a-stale-address-recorded-a-false-setback.md) | biller | closed | a stale address recorded a false setback | `TestBug5065ABillerReadsNoStandby` |
+| [5066](bug-5066-restore-of-an-untold-close.md) | biller | closed | a restore of a close that no cell heard of records no setback | `TestBug5066ARestoreOfACloseThatACellWasDownForIsAnUnprovenSetback` |
+| [5067](bug-5067-a-close-passes-a-slow-save.md) | biller | closed | a close passed the save that it needed | `TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell` |
+| [5068](bug-5068-a-restart-cleared-the-delivery-lag.md) | delivery | closed | a restart cleared the alert for a late delivery | `TestBug5068ARestartKeepsTheLag` |
+| [5069](bug-5069-slow-clock-is-passed.md) | store | closed | a host with a slow clock is passed in every window | `TestBug5069AHostWithASlowClockIsAwaitedAndOneWithASlowLinkIsPassed` |
+| [5070](bug-5070-passed-host-stays-passed.md) | store | closed | a host whose holds overlap stays passed for good | `TestBug5070OnceFaultsEndTheCutoffPassesNobody` |
+| [5100](bug-5100-billers-take-turns-in-a-backlog.md) | biller | closed | a biller and its standby took turns in a backlog, and closed nothing | `TestBug5100AStandbyNeverMakesClosingSlower` |
+| [5101](bug-5101-billers-take-turns-in-a-slow-close.md) | biller | closed | a biller and its standby took turns in a slow close | `TestBug5101AWindowThatIsSlowToStageClosesWithAStandby` |
+| [5102](bug-5102-the-transcript-starves-the-save.md) | biller | closed | the transcript starved the save that a close waited for | `TestBug5102SavesDoNotQueueBeforeASlowDatabase` |
+| [5103](bug-5103-passed-hosts-never-catch-up.md) | biller | closed | passed hosts never caught up | `TestBug5103PacingEndsWhilePassedHostsGainNothingByIt` |
+| [5104](bug-5104-late-renews-cost-ever-more.md) | biller | closed | late renews cost more and more | `TestBug5104EventsThatAreAlwaysLateNeedNothingOfTheirSandboxsPast` |
+| [5105](bug-5105-adjustments-outgrow-the-memory.md) | biller | closed | a return's adjustments outgrew the memory | `TestBug5105AWindowsAdjustmentsNeedNotFitInMemory` |
+| [5106](bug-5106-a-lagging-cell-makes-every-close-save.md) | biller | closed | a cell that lagged made every close wait for a save | `TestBug5106ACellThatLagsMakesNoCloseWaitForASave` |
+| [5107](bug-5107-the-tail-takes-the-scratch-disk.md) | biller | closed | a tail kept the scratch disk while the biller exited for want of it | `TestBug5107ATailLeavesAFullScratchDiskToWhatBillingNeeds` |
+| [5108](bug-5108-a-large-return-jams-a-small-store.md) | store | **open** | at the cutoff, a large return jams a small store | `TestBug5108AReturnLargerThanTheStoreDrainsAtTheCutoff` |
+| [5109](bug-5109-slow-backlogs-block-a-healthy-host.md) | store | closed | slow backlogs took a healthy host's room at the leader | `TestBug5109SlowMessagesKeepNoHealthyHostWaiting` |
+| [5110](bug-5110-adjustments-took-a-delivery-gigabytes.md) | delivery | closed | adjustments took a delivery gigabytes | `TestBug5110APageEndsBeforeItsAdjustmentsFillTheMemory` |
+| [5111](bug-5111-a-follower-never-got-a-large-page.md) | delivery | closed | a follower never got a large page | `TestBug5111AReadEndsOnlyWhenTheDatabaseIsSilent` |
+| [5112](bug-5112-ended-sandboxes-filled-the-table.md) | agent | closed | sandboxes that reboots had ended filled the table |  |
+| [5113](bug-5113-a-mapping-edit-took-minutes.md) | delivery | closed | an edit of a mapping took minutes | `TestBug5113ValuesThatActAlikeAreTriedOnce` |
+| [5114](bug-5114-the-views-were-quadratic-in-meters.md) | biller | closed | the views took time by the square of a row's meters | `TestBug5114TheViewsReadARowOfManyMeters` |
+| [5120](bug-5120-flag-put-back-ends-no-stall.md) | biller | closed | putting the flag back ends no stall | `TestBug5120AFlagThatIsPutBackEndsTheStall` |
+| [5121](bug-5121-once-by-tenant-ends-no-stall.md) | biller | closed | the cutoff ends no stall of a database that was once billed by tenant | `TestBug5121TheCutoffEndsAStallOfADatabaseThatWasOnceBilledByTenant` |
+| [5122](bug-5122-cutoff-never-resumes.md) | store | closed | the cutoff never resumes after an outage longer than retention | `TestBug5122TheCutoffResumesAfterAnOutageLongerThanRetention` |
+| [5123](bug-5123-recovery-stops-a-sound-database.md) | biller | closed | a recovery with bills at the cutoff stops a sound database | `TestBug5123TheCellSaysWhetherItLacksBilledEvents` |
+| [5124](bug-5124-copy-that-adds-a-cell.md) | biller | closed | a copy that adds a cell stops the original | `TestBug5124ACellThatOnlyACopyHasAddedDoesNotStopTheOriginal` |
+| [5125](bug-5125-a-leader-with-a-wrong-mtu-stays.md) | store | closed | a leader that lost large packets both ways kept the lead | `TestBug5125ALeaderThatHearsOnlyHeartbeatsStepsDown` |
+| [5126](bug-5126-a-carried-host-sticks-behind-a-wrong-mtu.md) | agent | closed | a host stayed with a follower that lost its batches | `TestBug5126AHostLeavesAFollowerThatCarriesNoBatch` |
+| [5127](bug-5127-the-rescuer-could-not-adopt-a-new-host.md) | operating | closed | the rescuer could not adopt a new host | `TestBug5127AHostThatDiedBeforeItHeardItsFirstEpochIsAdopted` |
+| [5128](bug-5128-one-cells-outage-stopped-every-rescue.md) | operating | closed | one cell's outage stopped every rescue | `TestBug5128OneCellsOutageLeavesTheOtherCellsToBeRescued` |
+| [5129](bug-5129-power-returns-without-a-host.md) | store | closed | power returned without one host, and every tenant waited for a person | `TestBug5129BillsGoOnWithoutAHostByAnUnprovenTimeAndAreNeverEarly` |
+| [5130](bug-5130-an-old-stop-with-meters-failed-later-starts.md) | trackers | closed | an old stop with meters failed every later start |  |
+| [5131](bug-5131-a-datestyle-stopped-the-biller.md) | biller | closed | a DateStyle stopped the biller | `TestBug5131AnyDateStyleWillDo` |
+| [5132](bug-5132-an-upgrade-by-a-rotated-role-broke-the-views.md) | biller | closed | an upgrade by a rotated role broke the views | `TestBug5132AnUpgradeByAMemberOfTheOwnerLeavesEveryRoleItsRights` |
+| [5133](bug-5133-a-logical-copy-stopped-at-the-upgrade.md) | biller | closed | a logical copy stopped at the upgrade | `TestBug5133TheManualsStepsKeepALogicalCopyThroughAnUpgrade` |
+| [5134](bug-5134-a-failed-copy-poisoned-a-pooler.md) | biller | closed | a failed COPY poisoned a pooler's connection | `TestBug5134APoolerDoesNotReuseASessionThatRefusedPages` |
+| [5135](bug-5135-a-paused-pooler-got-too-many-connections.md) | biller | closed | a paused pooler got too many connections | `TestBug5135APausedPoolerGetsFewConnections` |
+| [5136](bug-5136-a-frozen-standby-stops-the-leader.md) | biller | closed | a frozen standby stopped the leader on SQLite | `TestBug5136AStandbyStoresDropsAndLossesOnlyOnceItTakesOver` |
+| [5207](bug-5207-old-cells-share-ids.md) | biller | **open** | the databases of two old cells give the same ids | `TestBug5207TheDatabasesOfTwoOldCellsHaveDifferentIDs` |
+| [5208](bug-5208-restore-forgets-a-cell-below-level-3.md) | biller | **open** | below level 3, a restore can forget a cell | `TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother` |
+| [5210](bug-5210-late-epoch-is-not-named.md) | store | **open** | a host that enrols after a cut is named in no window | `TestBug5210ACutNamesAHostThatEnrolsLateWithEarlierEvents` |
+| [5300](bug-5300-a-refused-upgrade-raised-the-level.md) | store | closed | a refused `cell upgrade` raised the level | `TestBug5300ACellOfTheLastReleaseAtLevel2GoesStraightToLevel4` |
+| [5380](bug-5380-a-test-waited-for-a-generation-to-end.md) | archive | closed | a test of the archiver waited for a generation to end | `TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest` |
+| [5381](bug-5381-a-test-had-to-outrun-a-renew.md) | trackers | closed | a test of the Python tracker had to outrun a renew |  |
+| [5400](bug-5400-a-cursor-expired-after-its-opening.md) | readers | closed | one late event at the edge of retention stopped all bills | `TestBug5400ACursorWhoseDefinitionsAreGoneIsRefusedBeforeItsStreamOpens` |
+| [5420](bug-5420-a-python-tracker-stopped-renewing.md) | trackers | closed | a Python tracker stopped renewing for good |  |
+| [5421](bug-5421-an-abandoned-start-fenced-its-successor.md) | trackers | closed | a start that was given up fenced the tracker that replaced it | `TestBug5421AClosedConnectionIsSeenWithNoRead` |
+| [5422](bug-5422-a-close-looked-like-a-refusal.md) | trackers | closed | in Python, closing a tracker reported queued changes as refused |  |
+| [5423](bug-5423-queued-resizes-dropped-the-take.md) | trackers | closed | over 32 queued resizes dropped a take from a client's history | `TestBug5423NoChangeOfThePresentRunIsOutdated` |
+| [5424](bug-5424-a-long-queue-refused-saved-resizes.md) | trackers | closed | after a long queue, saved resizes were refused, and nothing new was saved for minutes |  |
+| [5440](bug-5440-a-damaged-definition-loses-intact-events.md) | store | **open** | a damaged definition loses intact events | `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox` |
+| [5441](bug-5441-a-restart-kept-a-clock-dispute.md) | store | closed | a restart kept a dispute between clocks for good | `TestBug5441ADisputeThatARestartRemembersEndsOnceTheClocksAgree` |
+| [5442](bug-5442-a-numbered-newcomer-stranded-kept-events.md) | store | closed | a numbered newcomer stranded the kept events | `TestBug5442KeptEventsAreComparedWithNumberedNewcomers` |
+| [5444](bug-5444-the-joined-scenario-stopped-its-hosts-too-soon.md) | checks | closed | the black-box scenario `joined` stopped its hosts too soon |  |
+| [5445](bug-5445-a-whole-database-is-refused-as-bills.md) | store | **open** | a recovery refuses a whole database as its bills | `TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor` |
+| [5460](bug-5460-a-kept-time-was-outvoted.md) | store | closed | three rebooted replicas outvoted one that had kept the time | `TestBug5460ATimeThatOneReplicaHasKeptIsNotOutvoted` |
+| [5500](bug-5500-a-reader-registers-where-it-cannot-read.md) | readers | closed | a reader could register at a cursor that cannot be read | `TestBug5500AReaderCannotRegisterWhereTheDefinitionsAreGone` |
+| [5520](bug-5520-settled-windows-were-sent-or-listed-again.md) | delivery | closed | settled windows were sent or listed again | `TestBug5520SettledWindowsAreNeitherSentNorListedAgain` |
+| [5522](bug-5522-an-earlier-subscription-ended-its-successors-check.md) | delivery | closed | an earlier subscription ended its successor's check | `TestBug5522AnEarlierSubscriptionOfTheSameDatesEndsNoCheckOfItsSuccessor` |
+| [5523](bug-5523-a-dropped-event-was-listed-as-its-whole-window.md) | delivery | closed | a dropped event was listed as its whole window | `TestBug5523AWaitingEventIsSentOnceFromIsPutBack` |
+| [5524](bug-5524-a-paused-trials-usage-was-charged.md) | delivery | closed | a paused trial's usage was charged | `TestBug5524LateUsageOfAPausedSubscriptionsTrialIsNotCharged` |
+| [5540](bug-5540-a-prompt-stop-before-a-resize.md) | trackers | closed | bug 5021 remained for a stop that was recorded at once |  |
