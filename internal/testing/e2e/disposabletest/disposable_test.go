@@ -126,7 +126,7 @@ func (m *machine) landings(sandbox string) (all []landing) {
 
 func (m *machine) wantLandedOnce(id string, as host.Saved) {
 	m.Helper()
-	as.Duplicate = false
+	as.Duplicate, as.Recalled = false, false // these say how the journal knew, and not where the event is
 	if all := m.landings(id); len(all) != 1 || all[0].Saved != as {
 		m.Fatalf("%s was confirmed as %+v, and the cell has %+v", id, as, all)
 	}
