@@ -12,6 +12,6 @@
 
 **Cost.** One or two reaps for each such sandbox, which no daemon sent. A cell at level 3 still has the bug.
 
-**Rejected, and what is left.** The notes `sign` and `missing` need no new rule, and passed the tests and the case. The black-box check then showed that a sign counts as a renew, and so charged the old host for a sandbox that had moved away and stopped: 5.3 s for 4.0. A forced reap or a zero lease would keep a later dated stop from counting. A copy whose original may have run on saves no reap.
+**Rejected, and what is left.** The notes `sign` and `missing` need no new rule, and passed the tests and the case. The black-box check then showed that a sign counts as a renew, and so charged the old host for a sandbox that had moved away and stopped: 5.3 s for 4.0. A forced reap or a zero lease would keep a later dated stop from counting. The biller's short cut for plain histories at first skipped that part of rule 9, which seed 116 of `GenerateExits` showed. A copy whose original may have run on saves no reap.
 
 **Tests.** `TestBug5034…`, the generator `GenerateExits`, and the black-box check's lane `clock`.

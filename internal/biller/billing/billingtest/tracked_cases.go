@@ -24,6 +24,7 @@ var TrackedCases = []Case{
 	{"a 0 missing boot=A; a 5 sign boot=A; a 10 reap assumed boot=B", 0, 0},
 	// A forced reap counts only if it is its host's last word on a sandbox that seemed to run.
 	{"a 0 claim lease=30 boot=A change=1; a 8 reap forced", 8, 0},
+	{"a 0 claim lease=30; a 2 reap rebooted; a 9 hibernate", 9, 0},
 	{"a 0 claim lease=20; a 2 reap forced; a 10 claim lease=20; a#2 16 renew lease=20; a#2 19 reap", 11, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 25 reap forced", 4, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 10 missing boot=A; a 25 reap forced", 4, 0},
