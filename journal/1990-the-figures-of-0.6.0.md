@@ -1,5 +1,7 @@
 # 1990: the figures of 0.6.0
 
+"0.6.0" here is a later build than that release. Its speed-ups came out in 0.7.0.
+
 **The question.** What does this release give for each goal that fits one machine, and is anything slower than in 0.5.0 (`949c857f`)?
 
 The two releases took turns, 0.5.0 first, with no warm-up, on a fresh 32-core AMD EPYC virtual machine for each table. It ran nothing else, but its host has other tenants. *Lost* is the CPU time that the machine waited for its host during a run. Replicas are on one ext4 disk. Each cell of a table gives the runs in the order of their seeds, and no run is left out. A simulated run counts if its checker passes, healthy hosts saved 99.9% of their load, and none of them was dropped. All did, unless a table says otherwise.
