@@ -14,4 +14,4 @@
 
 **What failed.** A first trial went by the recovery's watermark alone. It refused a database that had closed nothing, and every replacement after any recovery.
 
-**Test.** `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost`, `TestBug5011ARecoveryThatLosesNoLateEventLetsTheDatabaseBeReplaced`. `TestCutoffBills` now rebuilds after recoveries too.
+**Test.** `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost`, `TestBug5011ARecoveryThatLosesNoLateEventLetsTheDatabaseBeReplaced`. `TestCutoffBills` now rebuilds after recoveries too, but its usual 20 seeds pass without the refusal.

@@ -104,6 +104,7 @@ var bugs = []bug{
 	{"due: a resent event counts as unbilled", "biller/core/cutoff_intake.go", "all.Without(b.Resent.Find(record.Names))", "all"},
 	{"due: a restart counts late events again", "biller/core/cutoff_intake.go", "delay.Due >= in.next {", "true {"},
 	{"due: a restart misses a cut", "biller/core/cutoff_intake.go", "return closeAt.CutsIn(since, opening.Cutoff.Window(window))", "return false"},
+	{"due: a recovery loses no cut", "biller/witness/recovered.go", "if t.Published == event.Unset {", "if true {"},
 	{"due: a restart misses a manifest", "biller/core/cutoff_intake.go", "f.manifests[m.Start] = m", "_ = m"},
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
@@ -146,6 +147,9 @@ var bugs = []bug{
 	{"witness: a forgotten cell passes", "biller/witness/witness.go", "return &ForgottenError{BilledCell: c}", "continue"},
 	{"witness: a recovered cell vouches for the database", "biller/witness/witness.go", "starting && own.mayLack(published)", "false && own.mayLack(published)"},
 	{"witness: a replacement goes by a stale list", "biller/witness/begin.go", "n.predecessor(joined(others))", "n.predecessor(others)"},
+	{"twins: a change takes nothing back", "biller/billing/fold/cutoff.go", "next.Round++", "_ = next"},
+	{"twins: a change reaches a twin's closed windows", "biller/witness/cutoff.go", "from = max(from, d.Frontier)", "_ = d"},
+	{"twins: a twin's change is ignored", "biller/witness/cutoff.go", "a.IDPrefix == b.IDPrefix || isKin(a, b)", "isKin(a, b)"},
 	{"witness: other cells share a prefix", "biller/witness/begin.go", "len(n.lacks(d))+n.adds(d) > 0", "false"},
 
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
@@ -428,6 +432,8 @@ var byHand = map[string]test{
 	"lookback: a backlog does not end it":                     {"store/intake", "TestBug3821ALookbackCannotFillTheStore"},
 
 	"due: a transcript forgets the cutoff":         {"biller", "TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript"},
+	"due: a restart misses a cut":                  {"biller", "TestBug5008TheCutoffEndsAQuietStallWithTheWindowsCuts"},
+	"due: a recovery loses no cut":                 {"biller", "TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost"},
 	"due: a restored database forgets the setting": {"biller", "TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},

@@ -118,6 +118,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "parked:") {
 		t, ok = test{"sys/link", "TestParkedStreamsGiveEachMessageOnceAndInOrder"}, true
 	}
+	if strings.HasPrefix(b.name, "twins:") {
+		t, ok = test{"biller/witness", "TestSeededTwinsCloseEachWindowAlike"}, true
+	}
 	if strings.HasPrefix(b.name, "witness:") {
 		t, ok = test{"biller/witness", "TestSeededRestoresAreNoticedAndNothingElseIs"}, true
 	}
