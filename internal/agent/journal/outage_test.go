@@ -438,3 +438,45 @@ func TestP9AFastClockThatIsPutRightGivesNoLaterRunADown(t *testing.T) {
 		}
 	}
 }
+
+// The daemon dates its first event after the boot, and before the journal opens.
+func TestBug5443ASlowClockAfterABootChargesNoOutage(t *testing.T) {
+	const outage = 10 * time.Minute
+	const overlaps = -outage - 9*time.Second // both boots show the time of that event, so only its uptime tells
+	for _, wrong := range []time.Duration{0, -time.Hour, -outage, overlaps, -outage - 15*time.Second, time.Hour} {
+		for _, first := range []event.Type{event.Renew, event.Wake, event.Adopt, event.Claim} {
+			for _, uptimes := range []bool{wrong == overlaps, true} {
+				for _, restart := range []bool{false, true} {
+					r := newLevelled(t, cell.HighestLevel)
+					r.save(about(event.Claim, "sb"))
+					r.pass(3 * time.Second)
+					r.must(r.markReboot(r.now))
+					r.disk.Crash()
+					r.options.BootID += "+"
+					r.now.Wall, r.now.Boot = r.now.Wall.Add(outage+wrong), 0
+					after := func(d time.Duration, kind event.Type) event.Event {
+						r.now.Wall, r.now.Boot = r.now.Wall.Add(d), r.now.Boot+d
+						if uptimes {
+							return r.withUptime(about(kind, "sb"))
+						}
+						return dated(about(kind, "sb"), r.now.Wall)
+					}
+					restored := after(8*time.Second, first)
+					after(2*time.Second, first)
+					r.reopen()
+					r.save(restored)
+					if restart {
+						r.disk.Kill()
+						r.reopen()
+					}
+					r.save(after(4*time.Second, event.Reap))
+					r.now.Wall = r.now.Wall.Add(-wrong)
+					r.pass(0)
+					if got := r.chargedTimes(r.Saved().Seq)["sb"]; got != 9*time.Second {
+						t.Errorf("a clock %v wrong, a %v, uptimes %t, a restart %t: 9 s are charged as %v", wrong, first, uptimes, restart, got)
+					}
+				}
+			}
+		}
+	}
+}

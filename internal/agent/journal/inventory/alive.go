@@ -28,7 +28,7 @@ func (s *List) NoteAlive(at stamp.Reading, now clock.Now) {
 }
 
 // Source says which of the times in a record of that spell, if any, are from before the last reboot:
-// those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
+// those before the boot began, and those up to the last sign of life that this boot's clock did not give.
 func (s *List) Source(name event.Time) running.Source {
 	return s.sourceIn(s.Vitals.BootSpan(), name, false)
 }
@@ -36,19 +36,23 @@ func (s *List) Source(name event.Time) running.Source {
 // sourceIn is source for a record that was saved in the given boot, if that is known. With unshifted, no shift has taken its events back.
 func (s *List) sourceIn(b stamp.BootSpan, name event.Time, unshifted bool) running.Source {
 	var from running.Source
-	down, offset := s.Down().Time, b.Least
+	down, offset, since := s.Down().Time, b.Least, b.Opened
 	if down == event.Unset || b.ID == "" {
 		return from
 	}
 	p, by := s.clocks.ClockOf(name)
 	from.Name, from.Elsewhere = name, by.Doubt == stamp.ReadElsewhere
+	readHere := p != nil && !p.Stray() && by.Doubt == stamp.ReadThere && p.BootID == b.ID
+	if readHere { // a caller may have read this boot's clock before the journal opened
+		since = 0
+	}
 	switch last := s.clocks.LastOf(b.ID); {
 	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
 		offset = last.Offset + *last.Shift
 	case p == nil || p.Stray():
 	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
 		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
-		from.Shown = from.Slow && by.Doubt == stamp.ReadThere && p.BootID == b.ID
+		from.Shown = from.Slow && readHere
 	case !p.Done && *p.Shift < 0 && unshifted: // they are judged as they first were
 		from.Spell, offset, down = p.From, p.Offset, cmp.Or(p.Down.Time, down)
 	default: // the record may have been shifted
@@ -60,7 +64,7 @@ func (s *List) sourceIn(b stamp.BootSpan, name event.Time, unshifted bool) runni
 	case offset == 0:
 		from.Until = down
 	default:
-		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(b.Opened)-1))
+		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(since)-1))
 	}
 	return from
 }
