@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -352,4 +353,59 @@ func TestBug5032AnEndAsOfNowChargesNoAbsence(t *testing.T) {
 		testkit.Check(t, s.restart(tracker.Config{}, false, start, end))
 		s.wantBill(toLastRenew)
 	}
+}
+
+func TestBug5542AnEndCountsThoughAClientThatResumedLeftItsSandboxOut(t *testing.T) {
+	s := newScene(t)
+	start := s.confirm(s.named(Start, 1))
+	s.idle(time.Minute)
+	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, start))
+	s.advance(10 * time.Second)
+	ran := between(start, s.confirm(s.named(End, 0)))
+	s.wantBill(usage{ran, ran, 0})
+}
+
+func TestBug5541TwoResizesKeepTheirOrderWhenAClientResumes(t *testing.T) {
+	s := newScene(t)
+	s.advance(time.Second)
+	start := s.confirm(s.named(Start, 1))
+	s.pass(time.Second)
+	first := s.named(Resize, 1)
+	s.advance(30 * time.Millisecond)
+	second := s.confirm(s.named(Resize, 8))
+	s.confirm(first)
+	s.pass(5 * time.Second)
+	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, true, start, second, first))
+	s.pass(5 * time.Second)
+	end := s.confirm(s.named(End, 0))
+	s.wantBill(usage{between(start, end), between(start, second) + 8*between(second, end), 0})
+}
+
+func TestBug5320ALateTakeBeginsItsRunThoughItsAnswerIsLostTwice(t *testing.T) {
+	s := newScene(t)
+	start := s.confirm(earlier(s.named(Start, 1), 500*time.Millisecond))
+	for range 2 {
+		s.idle(10 * sceneLease)
+		testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false))
+	}
+	s.confirm(start)
+	var wrong error
+	if !s.tracker.Runs(start.Name) {
+		wrong = errors.New("the sandbox is not renewed")
+	}
+	testkit.KnownBug(t, 5320, wrong)
+}
+
+func TestBug5321AnEndAsOfNowChargesNoAbsenceThoughItWaitsForTheNextAgent(t *testing.T) {
+	s := newScene(t)
+	start := s.confirm(s.named(Start, 1))
+	s.idle(time.Minute)
+	testkit.Check(t, s.restart(tracker.Config{}, false, start))
+	s.idle(time.Second)
+	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, start, s.named(End, 0)))
+	var wrong error
+	if got := billOf(s.events(start.Name)); got.running > sceneLease.Microseconds() {
+		wrong = fmt.Errorf("%d µs are charged", got.running)
+	}
+	testkit.KnownBug(t, 5321, wrong)
 }

@@ -143,6 +143,14 @@ class OutboxTest(unittest.TestCase):
         outbox.settle(entries, [], 0)
         self.assertEqual(outbox.history(), entries[:4])
 
+    def test_bug_5542_a_late_end_of_an_earlier_run_leaves_the_sandbox_running(self) -> None:
+        outbox = Outbox(1, [], [], 0, EPOCH)
+        life: list[tuple[Step, int]] = [("start", 0), ("start", 2), ("end", 1)]
+        for step, second in life:
+            change = Change(NAMES[0], step, EPOCH + timedelta(seconds=second), Size(1))
+            outbox.settle([outbox.record(change, 3, EPOCH + timedelta(seconds=3))], [], 3)
+        self.assertEqual(outbox.running(), NAMES[:1])
+
     def test_bug_2010_a_meter_in_the_history_does_not_say_that_its_sandbox_runs(self) -> None:
         meters = [Change(name, "meter", EPOCH, meters={"tokens": 1}) for name in NAMES[:2]]
         self.assertEqual(Outbox(1, meters, NAMES[:1], 0, EPOCH).running(), NAMES[:1])

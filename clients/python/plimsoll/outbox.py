@@ -158,13 +158,14 @@ class Outbox:
 
     def settle(self, entries: list[Entry], stopped: Iterable[Name], now: float) -> None:
         """Takes changes off the queue once the agent has saved them, or has refused them."""
+        stopped = set(stopped)
         for entry in entries:
             self.queue.remove(entry)
             if not entry.only_meters:
                 sandbox = self._sandboxes[entry.name]
                 sandbox.queued -= 1
                 if not entry.refusal:
-                    _keep(sandbox, entry)
+                    _keep(sandbox, entry, entry.name in stopped)
                 if not sandbox.queued:
                     sandbox.passed = []
                     self._due.add(entry.name, now)
@@ -257,13 +258,15 @@ class Outbox:
             self.rounds[asked.number] = asked
 
 
-def _keep(sandbox: _Sandbox, entry: Entry) -> None:
+def _keep(sandbox: _Sandbox, entry: Entry, is_stopped: bool) -> None:
     """A new change that is sent twice is outdated by the take or stop behind it in the queue. It is kept once that change is."""
     if entry.outdated:
         sandbox.passed += [entry] if entry.in_history else []
         return
     sandbox.kept += [*sandbox.passed, entry] if entry.takes or entry.stops else [entry]
-    sandbox.passed, sandbox.runs = [], not entry.stops
+    sandbox.passed = []
+    if not entry.stops or entry.in_history or is_stopped:  # or else it is a late stop of an earlier run
+        sandbox.runs = not entry.stops
     if not sandbox.latest:
         sandbox.advance_to(entry)
 

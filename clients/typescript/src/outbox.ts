@@ -87,7 +87,7 @@ class Sandbox {
   }
 
   /** A new change that is sent twice is outdated by the take or stop behind it in the queue. It is kept once that change is. */
-  keep(entry: Entry, wasInOrder: boolean): void {
+  keep(entry: Entry, wasInOrder: boolean, isStopped: boolean): void {
     if (entry.outdated) {
       if (wasInOrder) this.passed.push(entry);
       return;
@@ -95,7 +95,8 @@ class Sandbox {
     if (takes(entry.change) || stops(entry.change)) for (const earlier of this.passed) this.kept.push(earlier);
     this.kept.push(entry);
     this.passed = [];
-    this.runs = !stops(entry.change);
+    const ofAnEarlierRun = stops(entry.change) && !wasInOrder && !isStopped;
+    if (!ofAnEarlierRun) this.runs = !stops(entry.change);
     if (!this.latest) this.advanceTo(entry);
   }
 }
@@ -196,6 +197,7 @@ export class Outbox {
 
   /** Takes changes off the queue once the agent has saved them, or has refused them. */
   settle(entries: readonly Entry[], stopped: Iterable<Key>, now: number): void {
+    const gone = new Set(stopped);
     for (const entry of entries) {
       this.queue.delete(entry);
       const wasInOrder = entry.inHistory;
@@ -204,12 +206,12 @@ export class Outbox {
       if (entry.onlyMeters) continue;
       const sandbox = this.#sandbox(entry.key);
       sandbox.queued--;
-      if (!entry.refusal) sandbox.keep(entry, wasInOrder);
+      if (!entry.refusal) sandbox.keep(entry, wasInOrder, gone.has(entry.key));
       if (sandbox.queued) continue;
       sandbox.passed = [];
       this.#due.add(entry.key, now);
     }
-    this.forget(stopped);
+    this.forget(gone);
   }
 
   forget(stopped: Iterable<Key>): void {

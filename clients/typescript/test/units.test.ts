@@ -326,6 +326,14 @@ test("bug 2211: a change that was sent twice leaves no gap in the history", () =
   assert.deepEqual(outbox.history(), entries.slice(0, 4));
 });
 
+test("bug 5542: a late end of an earlier run leaves the sandbox running", () => {
+  const outbox = new Outbox(1, [], [], 0, 0n);
+  for (const change of [changeAt("sb", "start", 0n), changeAt("sb", "start", 2n), changeAt("sb", "end", 1n)]) {
+    outbox.settle([outbox.record(change, 3, 3n)], [], 3);
+  }
+  assert.equal(outbox.running().length, 1);
+});
+
 test("the start asks at once only about what the list leaves out", () => {
   const [named, leftOut] = [changeAt("named", "start", 0n), changeAt("left out", "start", 0n)];
   const outbox = new Outbox(10, [named, leftOut], [keyOf(named)], 0, 0n);

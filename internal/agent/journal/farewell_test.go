@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // sayFarewells does what a producer does that has been open for some time, and returns how many reaps were new.
@@ -158,4 +159,21 @@ func TestBug5033AnUptimeOfTheLastBootOutweighsAQuickReboot(t *testing.T) {
 	if r.save(claim); r.Running().Sandboxes[0].Ended != claim.Time {
 		t.Errorf("the list is %+v", r.Running().Sandboxes)
 	}
+}
+
+func TestBug3305ASuspensionIsFreeWithNoTracker(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(plainEvent(event.Claim, "s", time.Minute))
+	r.pass(2 * time.Second)
+	r.NoteAlive(r.now)
+	r.elapse(10 * time.Second)
+	r.now.Suspended = 10 * time.Second
+	r.NoteAlive(r.now)
+	r.elapse(2 * time.Second)
+	r.save(plainEvent(event.Reap, "s", 0))
+	var wrong error
+	if charged, _ := r.billOf("s"); charged != 4*time.Second {
+		wrong = fmt.Errorf("4s are charged as %v", charged)
+	}
+	testkit.KnownBug(t, 3305, wrong)
 }

@@ -32,14 +32,15 @@ type denial struct {
 	Moment
 	first   bool // it was this tracker's first answer about a run that the history had
 	assumed bool // it was no answer: the daemon left that run out of the running sandboxes
+	guessed bool // or rather a client that resumed did, although the journal listed the run
 }
 
-func (c *Core) noteNo(s *sandbox, at Moment, assumed bool) {
+func (c *Core) noteNo(s *sandbox, at Moment, assumed, guessed bool) {
 	if c.noes == nil || len(c.noes) == maxRemembered {
 		c.noes = map[uint64]denial{}
 	}
 	first := s.runs && s.last().has(replayed) && s.lastRenew < c.began.Time && s.found == event.Unset
-	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first, assumed}
+	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first, assumed, guessed}
 }
 
 // overruleFirstNo takes evidence that a sandbox still ran under a change at some time. The biller passes over a no only within
@@ -64,10 +65,10 @@ func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasA
 }
 
 // assumeDeath is for a sandbox that the history has running, and that the daemon has not named. The tracker goes on asking about it.
-func (c *Core) assumeDeath(s *sandbox) {
+func (c *Core) assumeDeath(s *sandbox, wasListed bool) {
 	s.missing, s.denied = true, true
 	c.assumeEnd(s)
-	c.noteNo(s, c.lastAssumed, true)
+	c.noteNo(s, c.lastAssumed, true, wasListed && c.cfg.Resumed)
 }
 
 // clearsUp reports whether a change is a stop that is dated after its sandbox's assumed end. The daemon had said that the
@@ -77,10 +78,10 @@ func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
 		return false
 	}
 	if l := c.listed[s.name()]; l != nil && l.assumed && len(s.changes) == 0 {
-		return p.event.Time > c.lastAssumed.Time
+		return p.event.Time > c.lastAssumed.Time && !c.cfg.Resumed
 	}
 	no := c.noes[maphash.Comparable(hashSeed, s.name())]
-	return s.missing && no.assumed && p.event.Time > no.Time
+	return s.missing && no.assumed && !no.guessed && p.event.Time > no.Time
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was

@@ -246,7 +246,7 @@ func (c *Core) startSandbox(s *sandbox, renew bool) (ended bool) {
 	}
 	switch {
 	case ended:
-		c.assumeDeath(s)
+		c.assumeDeath(s, l != nil)
 	case s.runs && renew:
 		c.sayRenew(s, c.began.Moment)
 	}

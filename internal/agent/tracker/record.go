@@ -269,7 +269,7 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 	if k.has(watched) && !p.history && k.at > c.steadySince && (p.prompt || !c.clockWasWrong) {
 		k.flags |= witnessed
 	}
-	if k.has(watched) && !p.history && !p.bareTime && c.agreesWithUptime(p.moment()) {
+	if k.has(watched) && (!p.history || c.cfg.Resumed) && !p.bareTime && c.agreesWithUptime(p.moment()) {
 		k.flags |= witnessed
 	}
 	c.add(s, k, p.own)

@@ -125,7 +125,7 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
 		c.sayAnswer(s, missingNote, at)
 		c.doubtResumes(s, at)
-		c.noteNo(s, at, false)
+		c.noteNo(s, at, false, false)
 	}
 }
 
