@@ -8,6 +8,8 @@ import (
 
 func (p *point) isForced() bool { return p.step.Marks&Forced != 0 }
 
+func (s *Step) isRebootsReap() bool { return s.Marks&(Forced|ByReboot) == Forced|ByReboot }
+
 // dropNeedless is the part of rule 9 that comes before all other rules. It leaves out each forced reap whose
 // sandbox had already stopped or gone missing, or has run on.
 func (j *Judge) dropNeedless(steps []Step) {
@@ -41,7 +43,7 @@ func (j *Judge) hadEnded(reap *point, earlier []point) bool {
 // ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop, before that host's next claim.
 // After a reboot's reap, any renew or stop of any epoch counts.
 func (j *Judge) ranOn(reap *point, later []point) bool {
-	byReboot := reap.step.Marks&ByReboot != 0
+	byReboot := reap.step.isRebootsReap()
 	for i := range later {
 		p := &later[i]
 		if p.host == reap.host && p.kind == event.Claim { // what follows is of another life
