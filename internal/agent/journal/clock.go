@@ -1,9 +1,12 @@
 package journal
 
 import (
+	"time"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // Settle decides the time by a reading of the cell clock, and shifts the events that were saved while
@@ -39,6 +42,17 @@ func (j *Journal) KeepInOrder(readings []stamp.Shown, now clock.Now) {
 // OwnUptime puts an uptime that a caller read with a time on the journal's boot-time clock. See Options.UptimeLead.
 func (j *Journal) OwnUptime(t event.Time, read event.Uptime) event.Uptime {
 	return j.clocks.OwnUptime(t, read)
+}
+
+// HasUptimesAhead reports whether the uptimes in a journal's files are of this boot, and by a clock that is ahead of the
+// given reading by lead. Release 0.6.0 read the clock of its time namespace, and a journal must keep to one clock in a boot.
+func HasUptimesAhead(files disk.FS, dir, bootID string, now clock.Now, lead time.Duration) bool {
+	last, _, _, err := readMark(files, dir, 0)
+	if err != nil || last.Vitals.BootID != bootID { // Open meets the same error
+		return false
+	}
+	ahead := now.WallOffset().At(0).Sub(clock.OffsetOf(last.Vitals.Time, last.Vitals.Boot).At(0))
+	return (ahead - lead).Abs() < min(ahead.Abs(), stamp.LateWithin)
 }
 
 // Boot names the stretch in which the host is running now.

@@ -42,3 +42,19 @@ func TestBug5035AJournalInATimeNamespaceTakesEitherUptime(t *testing.T) {
 		}
 	}
 }
+
+func TestBug5543AJournalKeepsToTheClockOfItsBoot(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(renews(1)...)
+	r.must(r.Close())
+	r.elapse(time.Hour)
+	const lead = 1000 * time.Second
+	kernels := r.now
+	kernels.Boot -= lead
+	if !HasUptimesAhead(r.disk, "/j", "boot", kernels, lead) {
+		t.Error("the namespace's clock is not recognised")
+	}
+	if HasUptimesAhead(r.disk, "/j", "boot", r.now, lead) || HasUptimesAhead(r.disk, "/j", "next", kernels, lead) {
+		t.Error("the kernel's clock, or another boot's, is taken for the namespace's")
+	}
+}

@@ -25,9 +25,12 @@ func (p *Producer) MayHaveID(id string) (may bool) {
 	return may
 }
 
+// Clock is the journal's, which its trackers must read too.
+func (p *Producer) Clock() clock.Clock { return p.cfg.Clock }
+
 // OwnUptime is the journal's.
 func (p *Producer) OwnUptime(t event.Time, read event.Uptime) event.Uptime {
-	if clock.Lead() != 0 {
+	if p.uptimeLead != 0 {
 		p.locked(func() { read = p.journal.OwnUptime(t, read) })
 	}
 	return read

@@ -64,9 +64,10 @@ type Producer struct {
 	endTurn         context.CancelCauseFunc
 	betweenAttempts bool
 
-	lastBoot    atomic.Value // an event.Boot, which is stored under mu
-	lastFloor   event.Time   // under mu
-	floorUptime atomic.Int64 // of lastFloor, and stored under mu
+	lastBoot    atomic.Value  // an event.Boot, which is stored under mu
+	uptimeLead  time.Duration // see journal.Options
+	lastFloor   event.Time    // under mu
+	floorUptime atomic.Int64  // of lastFloor, and stored under mu
 	// lastGreeting is the last attempt whose hello was sent, or nil.
 	lastGreeting atomic.Pointer[shipper.Attempt]
 
@@ -118,9 +119,13 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	if files == (disk.OS{}) && disk.CopiesOnWrite(cfg.Dir) {
 		files = disk.WithReserve(files, cfg.Dir)
 	}
+	lead := clock.Lead()
+	if own := (clock.Namespace{}); cfg.Clock == (clock.System{}) && own.Lead() != 0 && journal.HasUptimesAhead(cfg.FS, cfg.Dir, own.BootID(), cfg.Clock.Now(), own.Lead()) {
+		cfg.Clock, lead = own, own.Lead()
+	}
 	j, err := journal.Open(journal.Options{
 		FS: disk.Sparing{FS: files}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
-		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), UptimeLead: clock.Lead(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
+		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), UptimeLead: lead, Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
 		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle, AckLanded: cfg.Ack == AckLanded, WitnessPlaces: cfg.WitnessPlaces,
 	}, cfg.Clock.Now())
@@ -134,7 +139,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		disk.KeepSpareInodes(cfg.FS, cfg.Dir)
 	}
 	p := &Producer{
-		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
+		cfg: cfg, adopter: adopter, uptimeLead: lead, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
 		pings: make(chan struct{}), grantsNow: make(signal, 1), askNow: make(signal, 1),
 		mending:   newMending(&cfg),

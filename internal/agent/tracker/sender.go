@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // grantPause is for how long no grant is waited for, after a wait that failed.
@@ -37,6 +38,9 @@ type (
 	}
 	uptimeKeeper interface {
 		OwnUptime(t event.Time, read event.Uptime) event.Uptime
+	}
+	clockKeeper interface {
+		Clock() clock.Clock
 	}
 	orderKeeper interface {
 		KeepInOrder(readings []journal.Reading)

@@ -30,7 +30,7 @@ type Options struct {
 	// Paced makes the tracker ask about its sandboxes by itself; see KeepAsking. Otherwise it renews only through Report.
 	Paced   bool
 	Resumed bool        // see Config
-	Clock   clock.Clock // nil is the machine's
+	Clock   clock.Clock // nil is the journal's, or else the machine's
 }
 
 // Tracker runs a Core against a journal. Give it the history with AddHistory, name the running sandboxes with Vouch,
@@ -61,6 +61,9 @@ func New(ctx context.Context, r Recorder, o Options) (*Tracker, error) {
 	}
 	if err := event.CheckTracker(o.Name); err != nil {
 		return nil, cell.Errorf(cell.Invalid, "%v", err)
+	}
+	if keeper, can := methodsOf[clockKeeper](r, r.Running().Source); can && o.Clock == nil {
+		o.Clock = keeper.Clock()
 	}
 	t := &Tracker{
 		seat: seat{keyOf(r), o.Name}, log: cmp.Or(o.Log, slog.Default()), now: newClock(cmp.Or[clock.Clock](o.Clock, clock.System{})),

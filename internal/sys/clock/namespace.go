@@ -44,3 +44,16 @@ func KeepNamespace() { removed, kept = offsets{}, readOffsets() }
 
 // Lead is how far System's boot-time clock is ahead of the kernel's. It is zero without KeepNamespace.
 func Lead() time.Duration { return kept.boot }
+
+// Namespace is System with the offsets that it takes out left in.
+type Namespace struct{ System }
+
+// Lead is how far its boot-time clock is ahead of System's.
+func (Namespace) Lead() time.Duration { return removed.boot }
+
+// Now implements Clock.
+func (n Namespace) Now() Now {
+	now := n.System.Now()
+	now.Boot, now.Suspended = now.Boot+removed.boot, max(now.Suspended+removed.boot-removed.monotonic, 0)
+	return now
+}
