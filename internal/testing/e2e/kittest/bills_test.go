@@ -123,7 +123,7 @@ func wantBilled(t *testing.T, binary, db string, worlds ...*world) {
 		}
 	}
 	unresolved := slices.DeleteFunc(closedRows(t, binary, db, end, "--unresolved"), func(r row) bool {
-		if r.Reason == "unwatched" && r.Sandbox == "" && slices.ContainsFunc(worlds, func(w *world) bool { return r.Window.Before(w.releasedUntil) }) {
+		if r.Reason == "unwatched" && r.Sandbox == "" && slices.ContainsFunc(worlds, func(w *world) bool { return w.ranReleasedIn(r.Window) }) {
 			t.Logf("a tracker of release 0.6.0 has left %+v", r)
 			return true
 		}

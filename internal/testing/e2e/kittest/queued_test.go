@@ -122,13 +122,13 @@ func wantQueuedMetersBilledOnce(t *testing.T, released, present []string) {
 		l.RestartReplica(0, r.New)
 		biller.Restart(r.New)
 	})
-	d.interrupt(agent, r.New)
+	d.switches = append(d.switches, d.interrupt(agent, r.New))
 	d.restart(released, d.running())
-	d.interrupt(agent, r.Old)
+	d.switches = append(d.switches, d.interrupt(agent, r.Old))
 	d.restart(released, d.running()) // its history has what the new agent saved
 	d.during(l.Upgrade)
 
-	d.releasedUntil = d.interrupt(agent, r.New)
+	d.switches = append(d.switches, d.interrupt(agent, r.New))
 	if log := d.process.log(); strings.Contains(log, "is refused") {
 		t.Errorf("the old client has dropped a change:\n%s", log)
 	}

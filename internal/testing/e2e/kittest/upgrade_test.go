@@ -115,7 +115,8 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	}
 	f.agentBinary = r.New
 	f.agent.Restart(r.New)
-	f.pyWorld.releasedUntil = time.Now()
+	// The early phase is one round, whose last changes the released daemons save. The two daemons share their tenants.
+	f.pyWorld.switches = []time.Time{time.Now()}
 	goBinary, pySource = testkit.Program(t, "examples/daemon"), module
 	f.during("the new daemons", func() {})
 	f.during("all new, with replicas killed", func() { f.killReplicas(r.New) })

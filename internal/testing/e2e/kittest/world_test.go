@@ -29,8 +29,9 @@ type world struct {
 
 	// mayBeGuessed is a sandbox that has given bare times while its agent was down for over the skew, or is empty.
 	mayBeGuessed string
-	// releasedUntil is when a tracker of release 0.6.0 last ran for it. That release has bug 5060, which no later one can take back.
-	releasedUntil time.Time
+	// switches has the times at which its tracker went from release 0.6.0 to this one, and back, in turn. It began on 0.6.0 if there
+	// are any. That release has bug 5060, whose entries no later one can take back.
+	switches []time.Time
 }
 
 func newWorld(t *testing.T, seed uint64, command func(string) *exec.Cmd) *world {
@@ -174,4 +175,15 @@ func (w *world) endAll() {
 	p := w.start()
 	w.expect(p, "ready")
 	p.kill()
+}
+
+// ranReleasedIn reports whether a tracker of release 0.6.0 may have saved events in the window that began at a time.
+// After a switch back, it saves what waited from as far back as the last agent's floor.
+func (w *world) ranReleasedIn(window time.Time) bool {
+	for i := 0; i < len(w.switches); i += 2 {
+		if window.Before(w.switches[i]) && (i == 0 || window.After(w.switches[i-1].Add(-2*time.Second))) {
+			return true
+		}
+	}
+	return false
 }
