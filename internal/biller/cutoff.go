@@ -108,7 +108,11 @@ func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
 func (b *biller) firstUnclosable(ctx context.Context) (from event.Time, level int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
-	own, due, level := b.own(b.pin, *b.reached.Load()), event.MaxTime, cell.HighestLevel
+	pin, err := b.db.Pinned(ctx) // for its home, which is set after the biller's start
+	if err != nil {
+		return from, level, err
+	}
+	own, due, level := b.own(pin, *b.reached.Load()), event.MaxTime, cell.HighestLevel
 	var cutsKeptFrom event.Time
 	for slot, c := range b.pin.Cells {
 		if c.Dropped() {

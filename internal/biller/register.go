@@ -203,10 +203,11 @@ func (r *registrar) checkStart(ctx context.Context, own witness.Own, t cell.Test
 	if err := r.checkCuts(ctx, own, t); err != nil {
 		return err
 	}
-	if !witness.HasNoHome(own, t) {
+	home := witness.Home(own, t)
+	if home == own.Home {
 		return nil
 	}
-	return r.ask(ctx, func(ctx context.Context) error { return r.db.SetHome(ctx, r.owner) })
+	return r.ask(ctx, func(ctx context.Context) error { return r.db.SetHome(ctx, home) })
 }
 
 // noteVerdict returns the pin in force, which lacks the verdict if another has come first.

@@ -91,7 +91,7 @@ func (n *Newcomer) Begin() (Beginning, error) {
 		}
 		b.Gone = slices.DeleteFunc(slices.Clone(other.Cells), func(c cell.BilledCell) bool { return n.has(c.ID) })
 	}
-	return b, n.checkCuts(b.CloseAt)
+	return b, n.checkCuts(n.mayHaveClosedAt(other))
 }
 
 // predecessor returns the database that the newcomer replaces or follows. It goes by --id-prefix, and otherwise by the cells, and never guesses.

@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -58,6 +59,17 @@ func (n *Newcomer) checkCuts(changes fold.CloseAt) error {
 		}
 	}
 	return nil
+}
+
+// mayHaveClosedAt returns the changes of the database that the newcomer takes over from. If every cell may have forgotten its
+// latest, in a recovery without its bills, the newcomer's own flag is the only sign of how it went on.
+func (n *Newcomer) mayHaveClosedAt(other cell.Database) fold.CloseAt {
+	remembers := func(c Heard) bool { return c.Published <= other.HeardAt || c.BilledThrough != event.Unset }
+	if !n.AtCutoff || slices.ContainsFunc(n.Cells, remembers) {
+		return other.CloseAt
+	}
+	change, _ := fold.CloseAt(other.CloseAt).Next(other.Frontier, true)
+	return cell.MergeCloseAt(other.CloseAt, []cell.CloseAtChange{change})
 }
 
 // LacksBilled reports whether a window that a recovered cell has sealed with a loss may once have been billed with more.

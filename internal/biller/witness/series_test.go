@@ -85,6 +85,35 @@ func TestBug5003NoDatabaseFollowsTwoThatClosedInDifferentWays(t *testing.T) {
 	}
 }
 
+func TestBug5560ACopyThatHasNoHomeYetTakesItsOriginals(t *testing.T) {
+	t.Parallel()
+	original, copied := recordOf("a", "a-", 5), recordOf("a", "a-", 5)
+	copied.Owner = "db-elsewhere"
+	at := cell.Testimony{Databases: []cell.Database{original}, Readers: []cell.ReaderStatus{{Reader: cell.Reader{Name: "tally", Owner: original.Owner}}}}
+	for _, d := range []cell.Database{original, copied} {
+		own := Own{Database: d}
+		own.Home = Home(own, at)
+		if _, err := MayChangeFrom(own, at); own.Home != original.Owner || (err == nil) != (d.Owner == original.Owner) {
+			t.Errorf("%s has the home %s, and its change gets %v", d.Owner, own.Home, err)
+		}
+	}
+}
+
+func TestBug5561AfterARecoveryWithoutBillsTheNewFlagShowsHowTheOldDatabaseMayHaveClosed(t *testing.T) {
+	t.Parallel()
+	const second = event.Time(1e6)
+	for _, c := range []struct {
+		atCutoff, refused bool
+		billed            event.Time
+	}{{true, true, event.Unset}, {false, false, event.Unset}, {true, false, 9 * second}} {
+		n := newcomerBeside(First, recordOf("old", "a-", 5*second))
+		n.From, n.AtCutoff, n.Cells[0].Published, n.Cells[0].BilledThrough = 9*second, c.atCutoff, 10*second, c.billed
+		if _, err := n.Begin(); (err != nil) != c.refused {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 func TestBug5123AnotherDigestIsNoLossIfAllThatWasBilledHasLanded(t *testing.T) {
 	t.Parallel()
 	for _, landed := range []bool{true, false} {

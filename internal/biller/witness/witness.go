@@ -9,6 +9,7 @@
 package witness
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,11 +39,20 @@ func (o *Own) isCopy(d cell.Database, t cell.Testimony) bool {
 	return d.Running || !held || slices.ContainsFunc(t.Databases, func(here cell.Database) bool { return SamePlace(here.Owner, o.Owner) && here.HeardAt > d.HeardAt })
 }
 
-// HasNoHome reports whether the database should take its place for its home. It has none yet, or an operator has removed that one's position.
-func HasNoHome(own Own, t cell.Testimony) bool {
-	_, held := positionAt(t, own.Home)
-	known := slices.ContainsFunc(t.Databases, func(d cell.Database) bool { return SamePlace(d.Owner, own.Home) })
-	return own.Home == "" || !SamePlace(own.Home, own.Owner) && known && !held
+// Home returns the database's home. It comes to be its own place once an operator has removed the position of the earlier one.
+// A database of release 0.6.0 has none yet. It is a copy if it has no position, and has one in another place.
+func Home(own Own, t cell.Testimony) string {
+	_, stayed := positionAt(t, own.Owner)
+	for _, d := range databasesOf(t) {
+		_, held := positionAt(t, d.Owner)
+		switch {
+		case own.Home == "" && !stayed && held && isKin(d, own.Database):
+			return d.Owner
+		case SamePlace(d.Owner, own.Home) && !SamePlace(own.Home, own.Owner) && !held:
+			return own.Owner
+		}
+	}
+	return cmp.Or(own.Home, own.Owner)
 }
 
 // positionAt returns the name of a position that has the same place as an owner.
