@@ -12,6 +12,6 @@
 
 **Cost.** A daemon that reads uptimes itself must subtract the offset.
 
-**Rejected, and what is left.** An agent that restarts in another namespace of the same boot still sees its uptime jump.
+**Rejected, and what is left.** An agent that restarts in another namespace of the same boot still sees its uptime jump. [Bug 5543](bug-5543-an-upgrade-in-a-time-namespace-looked-like-a-reboot.md) followed from this fix.
 
 **Tests.** `TestBug5035…` in `clock` and `journal`, and the tests of that number in both clients.

@@ -177,3 +177,19 @@ func TestBug3305ASuspensionIsFreeWithNoTracker(t *testing.T) {
 	}
 	testkit.KnownBug(t, 3305, wrong)
 }
+
+func TestBug5036ATimeThatASlowClockShowedInAnAbsenceIsMarked(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(plainEvent(event.Claim, "s", 0))
+	r.pass(10 * time.Second)
+	end := plainEvent(event.Reap, "s", 0)
+	end.Time = r.now.Wall.Add(8*time.Second - 15*time.Second) // 8 s into the absence, by a clock that is 15 s slow
+	r.beDown(10 * time.Second)
+	r.pass(0)
+	r.save(end)
+	var wrong error
+	if charged, listed := r.billOf("s"); !listed {
+		wrong = fmt.Errorf("18s are charged as %v, with no mark", charged)
+	}
+	testkit.KnownBug(t, 5036, wrong)
+}
