@@ -3,7 +3,7 @@ package event
 import "slices"
 
 // AssumedLabel names a label for a stop that nobody saw: its time is only the last at which the sandbox was
-// known to run. Another copy of the journal may show that it ran on. Only the texts AtExit and AtReboot have a further meaning.
+// known to run. Another copy of the journal may show that it ran on. Only the text AtExit has a further meaning.
 const AssumedLabel = "plimsoll.assumed"
 
 // IsAssumed reports whether some labels have AssumedLabel.
@@ -17,13 +17,4 @@ const AtExit = "exit"
 // IsForced reports whether an event's type and labels are those of a forced reap.
 func IsForced(kind Type, labels []Label) bool {
 	return kind == Reap && slices.Contains(labels, Label{Name: AssumedLabel, Text: AtExit})
-}
-
-// AtReboot is the text of AssumedLabel on a reboot's reap. From level 4, a journal saves one for an untracked sandbox that a
-// reboot has ended, if its daemon says nothing.
-const AtReboot = "machine went down"
-
-// IsRebootsReap reports whether an event's type and labels are those of a reboot's reap.
-func IsRebootsReap(kind Type, labels []Label) bool {
-	return kind == Reap && slices.Contains(labels, Label{Name: AssumedLabel, Text: AtReboot})
 }

@@ -38,8 +38,6 @@ type Hints struct {
 	WithPrevious bool
 	// Early is for a heard note that a later note repeats. No amount rests on its time, so it is never marked Guessed.
 	Early bool
-	// Unsure has the event marked Guessed.
-	Unsure bool
 	// MarksPrevious is for an event with no id that only carries the mark Guessed. It is saved only if the event before it has
 	// matched a former id whose Reading the journal no longer has. That event may then be another, equal meter.
 	MarksPrevious bool

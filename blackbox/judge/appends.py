@@ -11,7 +11,7 @@ from blackbox.judge.events import FIRST, TAKES, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
 from blackbox.limits import CRASH_CEILING, MAX_SKEW
-from blackbox.records import PROBE_TENANT, Record, clock, is_reboots_reap, key, micros
+from blackbox.records import PROBE_TENANT, Record, clock, key, micros
 
 
 def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: float) -> bool:
@@ -45,13 +45,6 @@ def is_down_dated_ahead(cell: Cell, e: Record) -> bool:
         for x in own
         for boot in boots
     )
-
-
-def is_dated_at_a_reboot(cell: Cell, e: Record) -> bool:
-    """Whether a reap is dated when its host went down, or at a later event of its sandbox that was saved before it."""
-    own = (x for x in cell.stream if not is_reboots_reap(x) and all(x.get(k) == e.get(k) for k in ("host", "tenant", "sandbox")))
-    at_an_event = bool(cell.ops(e["host"], "new_boot")) and any(place(x) == place(e) and x["at"] < e["at"] for x in own)
-    return is_end_of_a_boot(cell, e["host"], place(e) / 1e6) or at_an_event
 
 
 def judge_appends(cell: Cell) -> None:
@@ -211,9 +204,5 @@ def judge_appends(cell: Cell) -> None:
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
-        if unsent.startswith("reboot "):
-            count["P1 reaps of sandboxes that a reboot ended"] += 1
-            if not is_dated_at_a_reboot(cell, landed[unsent]):
-                bad["P1 never sent"].append(landed[unsent])
-        elif not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
+        if not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
             bad["P1 never sent"].append(landed[unsent])

@@ -7,7 +7,7 @@ import collections
 from blackbox import truth
 from blackbox.judge.check import Check
 from blackbox.judge.events import AMOUNTS
-from blackbox.records import is_reboots_reap, micros
+from blackbox.records import micros
 
 
 def judge_totals(check: Check) -> None:
@@ -18,7 +18,7 @@ def judge_totals(check: Check) -> None:
     excused = {f["tenant"] for c, f in facts if steps[f["sandbox"]] != f["steps"] or f["id"] and f["id"] not in c.owed}
     check.count["P9 tenants left out, as an event was never saved or was destroyed"] = len(excused)
     # truth.py runs its sandboxes through a pretended reboot, which no real one outlives. rules/ still judges them.
-    rebooted = {e["tenant"] for c in check.cells for e in c.stream if ("down" in e or is_reboots_reap(e)) and truth.kind(e["tenant"])}
+    rebooted = {e["tenant"] for c in check.cells for e in c.stream if "down" in e and truth.kind(e["tenant"])}
     check.count["P9 tenants left out, as their host rebooted"] = len(rebooted)
     inexact = {f["tenant"] for c, f in facts if f["id"] in c.inexact}
     moved = {e["tenant"] for c in check.cells for e in c.stream if "rt" in e}

@@ -5,7 +5,7 @@ from __future__ import annotations
 import dataclasses
 
 from blackbox.judge.events import TAKES, place
-from blackbox.records import Record, is_reboots_reap, micros
+from blackbox.records import Record, micros
 
 SECOND = 10**6  # within which two hosts' events may be in either order
 MARGIN = SECOND // 4
@@ -32,7 +32,6 @@ class Event:
         self.terms: Record = {k: v for k, v in values.items() if k in NUMBERS} | {k: landed[k] for k in SETS if k in landed}
         self.meters = {k: v for k, v in values.items() if k not in NUMBERS}
         self.assumed = "plimsoll.assumed" in landed.get("labels", {})
-        self.by_reboot = is_reboots_reap(landed)
         self.down = micros(landed["down"]) if "down" in landed else None
 
     @property
@@ -105,10 +104,6 @@ def without_disproved(events: list[Event]) -> list[Event]:
     kept, last = [], dict[object, Event]()
     for i, e in enumerate(events):
         before = last.get(e.host)
-        if e.by_reboot:
-            own = (x for x in events[i + 1 :] if x.host == e.host and not (x.assumed and x.stops) and not x.only_carries_meters)
-            if before and before.stops or not next((x.takes for x in own), True):
-                continue
         if e.assumed and e.stops and before and not before.stops:
             after = next((later for later in events[i + 1 :] if later.host == e.host), None)
             lease_end = before.at + 1000 * before.terms.get("lease_ms", 0)

@@ -8,10 +8,17 @@
 
 **Cause.** Only the sandbox's next event told the biller of the reboot.
 
-**Fix.** From level 4, five seconds after a start, the journal saves an assumed reap with a new label at the end of each such sandbox. Rule 9 leaves that out if the host goes on with a renew or stop, so the daemon's own word still counts. The sandbox stays on the list. If the daemon is silent for five minutes, a second reap is marked `guessed`, since the sandbox may have outlived a killed agent.
+**Fix.** None yet. Two were built, and both were undone, since they misbilled daemons that follow the manual.
 
-**Cost.** One or two reaps for each such sandbox, which no daemon sent. A cell at level 3 still has the bug.
+1. The journal saved the notes `sign` and `missing`, which need no new rule (`f1798705`). The black-box check showed that a sign counts as a renew, and so charged the old host for a sandbox that had moved away and stopped: 5.3 s for 4.0.
+2. It saved an assumed reap with a new label five seconds after a start, which rule 9 left out if the host went on (`7e9be7ce`). The biller's short cuts at first skipped that part of the rule. A model then found three wrong amounts on real processes, which 0.6.0 gets right:
 
-**Rejected, and what is left.** The notes `sign` and `missing` need no new rule, and passed the tests and the case. The black-box check then showed that a sign counts as a renew, and so charged the old host for a sandbox that had moved away and stopped: 5.3 s for 4.0. A forced reap or a zero lease would keep a later dated stop from counting. The biller's short cut for plain histories at first skipped that part of rule 9, which seed 116 of `GenerateExits` showed. A copy whose original may have run on saves no reap.
+| Reported as | What happened | Charged | Ran |
+| --- | --- | --- | --- |
+| 5580 | The daemon's own assumed reap followed. The second reap cut the stay of a host that had adopted the sandbox. | 4.5 s | 27 s |
+| 5581 | Renews that only carry meters did not overrule the reap, and then began no stay. | 2 s | 10 s |
+| 5582 | The reap extended a stay that another host's take had ended. | 15.9 s | 4 s |
 
-**Tests.** `TestBug5034…`, the generator `GenerateExits`, and the black-box check's lane `clock`.
+A forced reap or a zero lease would keep a later dated stop from counting. What is needed is an event that can only shorten the lease of its host's last event, and that any later event of that host replaces.
+
+**Test.** `TestBug5034ARebootEndsTheChargeThoughNoEventFollows`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** The event was removed, and only its window was recorded.
 
-**Fix.** The event is kept unlisted, and is sent if `from` is put back. It is dropped, with a line in the log, once it is too old for Stripe.
+**Fix.** The event is kept unlisted, and is sent if `from` is put back. It is dropped, with a line in the log, once it is too old for Stripe. It is still sent if another row has its window listed and settled, so that finding says to leave out what is listed on its own (reported as bug 5583).
 
 **Test.** `TestBug5523AWaitingEventIsSentOnceFromIsPutBack`

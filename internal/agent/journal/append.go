@@ -274,7 +274,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if j.Level() < level.Named {
 				placed.Down = event.Unset
 			}
-			how.Dating.Estimated = how.Dating.Estimated || unsure || j.isGuessedEnd(e) || after.unsure[i] || e.Hints != nil && (e.Hints.MarksPrevious || e.Hints.Unsure)
+			how.Dating.Estimated = how.Dating.Estimated || unsure || j.isGuessedEnd(e) || after.unsure[i] || e.Hints != nil && e.Hints.MarksPrevious
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged|how.Flags, limit)
 			if j.pinned <= j.assigned && j.pins(e) {

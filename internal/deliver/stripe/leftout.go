@@ -95,7 +95,7 @@ func (r *Receiver) listSkipped(tx *outbox.Tx) error {
 	findings := map[string]string{}
 	if count > 0 {
 		findings[fmt.Sprintf(skippedKey, first.Unix(), last.Unix())] = fmt.Sprintf("`from` now includes windows that it has skipped: the %d from %s to %s. "+
-			"To send them, run once with --start-over. Otherwise put `from` back, or bill what Stripe lacks of them yourself and settle this. "+
+			"To send them, run once with --start-over. Otherwise put `from` back, or settle this and bill what Stripe lacks of them yourself, apart from what is listed on its own. "+
 			"Starting over sends no window that is 45 days old", count, stamp(first), stamp(last))
 	}
 	return tx.Relist(skipped, findings)

@@ -37,7 +37,7 @@ func (s *List) Admit(events iter.Seq2[int, *event.Event], last event.Seq, now ev
 			return cell.Errorf(cell.Taken, "event %d: sandbox %.200q of tenant %.200q is running under the tracker named %q, and this tracker is named %q: "+
 				"give the two sandboxes different names, or stop the first", i+1, e.Sandbox, e.Tenant, owner.Name, e.Tracker)
 		}
-		if !e.Type.IsTake() && (!e.Type.IsStop() || !before.takes || event.IsRebootsReap(e.Type, e.Labels)) { // it changes neither the count nor the owner
+		if !e.Type.IsTake() && (!e.Type.IsStop() || !before.takes) { // it changes neither the count nor the owner
 			continue
 		}
 		more := growth(name, before.takes, e.Type.IsTake())

@@ -82,10 +82,6 @@ func (pl *Placer) Place(given, placed *event.Event, seq event.Seq, least event.T
 	result := placement{Dating: pl.clocks.Date(given, &a.At), seq: seq, least: least}
 	*placed = *given
 	pl.clocks.Place(placed, &result.Dating, &a.At, a.Floor, least)
-	if event.IsRebootsReap(given.Type, given.Labels) { // it has the list's own time, and changes nothing there
-		result.Record = pl.clocks.RecordOf(result.Dating, a.Spell, &a.At, a.Floor)
-		return result
-	}
 	pl.keepInLife(given, placed, &result, a)
 	pl.keepOrder(given, placed, &result, a)
 	if given.Tracked {

@@ -123,8 +123,7 @@ type Table struct {
 	down     Moment // the last reboot's
 	packed   []byte // scratch for giveTerms
 
-	noneLapsed      event.Time // when MakeRoom last found nothing to forget
-	forgottenUntold []Untold
+	noneLapsed event.Time // when MakeRoom last found nothing to forget
 
 	// Counts of the entries. held and stopped are by weight, and together count all.
 	held, stopped  int
@@ -166,9 +165,8 @@ type entry struct {
 	slow               bool // Time is by a Slow clock, and says nothing of other clocks' times
 	runThisBoot        bool // see Run
 	tracked, zeroLease bool
-	unclaimed          bool // see IsUnclaimed
-	fate               Fate // see Exit
-	told               Told
+	unclaimed          bool       // see IsUnclaimed
+	fate               Fate       // see Exit
 	turnSum            ChangeSum  // of the last tracked take or stop
 	more               *sets      // nil if it has none
 	changed            event.Time // of the last tracked take, resize or stop
@@ -502,10 +500,6 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			continue
 		}
 		shape := &c.Shapes[ref]
-		if event.IsRebootsReap(c.Types[i], shape.Labels) { // the daemon has yet to say what became of the sandbox
-			t.noteTold(Name{shape.Tenant, shape.Sandbox})
-			continue
-		}
 		if event.IsForced(c.Types[i], shape.Labels) && t.IsTracked(Name{shape.Tenant, shape.Sandbox}) {
 			continue // the next tracker must ask whether the sandbox has run on
 		}

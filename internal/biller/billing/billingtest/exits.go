@@ -6,13 +6,9 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-var (
-	forcedLabels = []event.Label{{Name: event.AssumedLabel, Text: event.AtExit}}
-	rebootLabels = []event.Label{{Name: event.AssumedLabel, Text: event.AtReboot}}
-)
+var forcedLabels = []event.Label{{Name: event.AssumedLabel, Text: event.AtExit}}
 
 // GenerateExits cuts the journals of another kind of history into epochs, of which each ends with forced reaps.
-// For one seed in three, it also has reboots' reaps, which come late.
 func GenerateExits(seed uint64) History {
 	r := rand.New(rand.NewPCG(seed, 19))
 	h := pick(r, GenerateLives, GenerateMoves, GenerateReuses, GenerateTracked, GenerateTracked, GenerateScrambled)(seed)
@@ -41,25 +37,6 @@ func GenerateExits(seed uint64) History {
 			journals, from = append(journals, part), to
 		}
 	}
-	if h.Journals = journals; seed%3 == 2 {
-		for i := range journals {
-			journals[i].Events = withRebootsReaps(r, journals[i].Events)
-		}
-	}
+	h.Journals = journals
 	return h
-}
-
-// withRebootsReaps adds reaps to a journal's events. Each is dated at or after an earlier event of its sandbox.
-func withRebootsReaps(r *rand.Rand, events []event.Event) (all []event.Event) {
-	for i, e := range events {
-		all = append(all, e)
-		if earlier := events[max(i-r.IntN(10), 0)]; earlier.Sandbox != "" && r.IntN(10) == 0 {
-			reap := event.Event{Type: event.Reap, Tenant: earlier.Tenant, Sandbox: earlier.Sandbox, Time: e.Time, Labels: rebootLabels}
-			if at := earlier.Time + pick[event.Time](r, 0, 1, 300_000, 2e6); at < e.Time {
-				reap.ReportedTime = at
-			}
-			all = append(all, reap)
-		}
-	}
-	return all
 }

@@ -22,14 +22,8 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30 boot=A change=1; a 50 sign boot=A; a 80 sign boot=B; a 100 renew lease=30 boot=C; a 110 reap boot=C change=2", 60, 0},
 	{"a 0 claim lease=30 boot=A change=1; a 5 reap boot=A change=2; a 8 heard boot=A change=2; a#2 20 renew lease=30 boot=B; a#2 25 reap boot=B change=3", 10, 0},
 	{"a 0 missing boot=A; a 5 sign boot=A; a 10 reap assumed boot=B", 0, 0},
-	// A reboot's reap gives way to the daemon's own stop or renew.
-	{"a 0 claim lease=30; a 2 reap rebooted", 2, 0},
-	{"a 0 claim lease=30; a 2 reap rebooted; a 7 reap", 7, 0},
-	{"a 0 claim lease=30; a 2 reap rebooted; a 7 renew lease=30; a 7 reap rebooted", 7, 0},
-	{"a 0 claim lease=30; a 2 reap rebooted; a 20 wake lease=30; a 25 reap", 7, 0},
 	// A forced reap counts only if it is its host's last word on a sandbox that seemed to run.
 	{"a 0 claim lease=30 boot=A change=1; a 8 reap forced", 8, 0},
-	{"a 0 claim lease=30; a 2 reap rebooted; a 9 hibernate", 9, 0},
 	{"a 0 claim lease=20; a 2 reap forced; a 10 claim lease=20; a#2 16 renew lease=20; a#2 19 reap", 11, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 25 reap forced", 4, 0},
 	{"a 0 claim lease=30 boot=A change=1; b 2 adopt; b 4 reap; a 10 missing boot=A; a 25 reap forced", 4, 0},

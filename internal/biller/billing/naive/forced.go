@@ -10,7 +10,7 @@ import (
 func (j *judge) dropNeedless() {
 	var kept []*Event
 	for i, e := range j.events {
-		forced := !e.Tracked && (event.IsForced(e.Type, e.Labels) || event.IsRebootsReap(e.Type, e.Labels))
+		forced := !e.Tracked && event.IsForced(e.Type, e.Labels)
 		if !forced || !hadEnded(e, kept) && !ranOn(e, j.events[i+1:]) {
 			kept = append(kept, e)
 		}
@@ -29,16 +29,14 @@ func hadEnded(reap *Event, earlier []*Event) bool {
 }
 
 // ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop, before that host's next claim.
-// After a reboot's reap, any renew or stop of any epoch counts.
 func ranOn(reap *Event, later []*Event) bool {
-	byReboot := event.IsRebootsReap(reap.Type, reap.Labels)
 	for _, e := range later {
 		if e.sameHost(reap) && e.Type == event.Claim {
 			return false
 		}
 		saysNothing := e.Type == event.Note || e.isStop() && e.isAssumed() || e.onlyMeters()
-		if e.sameHost(reap) && (e.Epoch != reap.Epoch || byReboot) && !saysNothing {
-			return e.Type == event.Renew || e.isStop() && (e.Tracked || byReboot)
+		if e.sameHost(reap) && e.Epoch != reap.Epoch && !saysNothing {
+			return e.Type == event.Renew || e.isStop() && e.Tracked
 		}
 	}
 	return false

@@ -87,10 +87,8 @@ const (
 	AdoptAtLevel2 Marks = 1 << 6
 	// AdoptAtLevel3 is the same for level 3 and release 0.5.0. No adopt is a wake, so the two share a bit.
 	AdoptAtLevel3 = WakeAssumed
-	// Forced marks a forced reap, or a reboot's; see event.AtExit and event.AtReboot.
+	// Forced marks a forced reap; see event.AtExit.
 	Forced Marks = 1 << 7
-	// ByReboot marks the latter. No reap is an adopt, so it shares a bit with AdoptAtLevel2.
-	ByReboot = AdoptAtLevel2
 
 	meterMarks = OnlyMeters | SomeMeters
 )
@@ -116,12 +114,8 @@ func AdoptMarks(level int) Marks {
 
 // StopMarks is MarksOf for a stop.
 func StopMarks(kind event.Type, shape *event.Shape) Marks {
-	switch {
-	case shape.Tracked:
-	case event.IsForced(kind, shape.Labels):
+	if !shape.Tracked && event.IsForced(kind, shape.Labels) {
 		return Forced
-	case event.IsRebootsReap(kind, shape.Labels):
-		return Forced | ByReboot
 	}
 	return 0
 }

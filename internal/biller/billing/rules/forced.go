@@ -8,8 +8,6 @@ import (
 
 func (p *point) isForced() bool { return p.step.Marks&Forced != 0 }
 
-func (s *Step) isRebootsReap() bool { return s.Marks&(Forced|ByReboot) == Forced|ByReboot }
-
 // dropNeedless is the part of rule 9 that comes before all other rules. It leaves out each forced reap whose
 // sandbox had already stopped or gone missing, or has run on.
 func (j *Judge) dropNeedless(steps []Step) {
@@ -41,22 +39,20 @@ func (j *Judge) hadEnded(reap *point, earlier []point) bool {
 }
 
 // ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop, before that host's next claim.
-// After a reboot's reap, any renew or stop of any epoch counts.
 func (j *Judge) ranOn(reap *point, later []point) bool {
-	byReboot := reap.step.isRebootsReap()
 	for i := range later {
 		p := &later[i]
 		if p.host == reap.host && p.kind == event.Claim { // what follows is of another life
 			return false
 		}
-		if p.host != reap.host || p.step.Epoch == reap.step.Epoch && !byReboot {
+		if p.host != reap.host || p.step.Epoch == reap.step.Epoch {
 			continue
 		}
 		if p.step.Marks&SomeMeters != 0 {
 			j.doubtStep(p)
 		}
 		if p.kind != event.Note && p.step.Flags&Assumed == 0 && !p.onlyMeters() {
-			return p.kind == event.Renew || IsStop(p.kind) && (p.tracked() || byReboot)
+			return p.kind == event.Renew || IsStop(p.kind) && p.tracked()
 		}
 	}
 	return false

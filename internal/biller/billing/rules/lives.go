@@ -93,7 +93,7 @@ func (j *Judge) endOf(steps []Step) (lives Lives, ended bool) {
 		if open || stop != nil && (stop.step.Flags&Assumed != 0 || stop.step.MayBeAssumed(j.Unlabelled)) {
 			lives.Leases = max(lives.Leases, last.place+last.terms.Reach()+margin)
 		}
-		if open && !j.isCalm(stay) || stop != nil && stop.step.isRebootsReap() { // a stop of any time overrules that reap
+		if open && !j.isCalm(stay) {
 			lives.Leases = event.MaxTime
 		}
 	}

@@ -3,7 +3,7 @@ package rules
 import "github.com/larchpoint/plimsoll/event"
 
 // Most histories are plain: their steps come from one journal, in the order of both seq and place,
-// no renew follows a stop, nothing follows a reboot's reap, no step hides a lapse, and none has a down. If they are tracked, they have one boot and
+// no renew follows a stop, no step hides a lapse, and none has a down. If they are tracked, they have one boot and
 // no note or doubt. Nothing then overlaps, and no event bears on any but the one before it, so the rules come
 // down to one pass over the steps. Bill gives the same verdict with or without this file, which is tested.
 
@@ -26,8 +26,6 @@ func (j *Judge) billPlain(steps []Step) bool {
 		case s.Down != event.Unset, open && IsTake(s.Kind) && steps[i-1].MayBeUndated():
 			return false
 		case i == 0 && s.Kind == event.Renew && s.Marks&meterMarks != 0: // it may begin no stay
-			return false
-		case s.Kind == event.Reap && s.Marks&ByReboot != 0 && i+1 < len(steps): // a later stop may disprove it
 			return false
 		case IsStop(s.Kind):
 			open = false

@@ -2,28 +2,16 @@ package journal
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
-
-// sayFarewells does what a producer does that has been open for some time, and returns how many reaps were new.
-func (r *rig) sayFarewells(open time.Duration) int {
-	before := r.Saved().Seq
-	for reaps := r.Farewells(open, r.now); len(reaps) > 0; reaps = r.Farewells(open, r.now) {
-		r.must(Check(reaps))
-		_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, reaps, make([]dedupe.Saved, len(reaps)), r.now)
-		r.must(err)
-		r.Flush()
-	}
-	return int(r.Saved().Seq - before)
-}
 
 // billOf returns what the rules charge a sandbox, and whether they list it.
 func (r *rig) billOf(sandbox string) (charged time.Duration, listed bool) {
@@ -58,52 +46,26 @@ func plainEvent(kind event.Type, sandbox string, lease time.Duration) event.Even
 	return e
 }
 
-// rebootAfter lets the machine run on for a time that the journal does not see, and then reboots it.
-func (r *rig) rebootAfter(unseen func()) {
+// rebootSoon has the machine off for a minute.
+func (r *rig) rebootSoon() {
 	r.NoteAlive(r.now)
 	r.must(r.Close())
-	unseen()
 	r.now.Wall, r.now.Boot, r.options.BootID = r.now.Wall.Add(time.Minute), 10*time.Second, r.options.BootID+"+"
 	r.reopen()
 	r.pass(0)
 }
 
 func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
-	for _, lease := range []time.Duration{0, 10 * time.Minute} {
-		r := newLevelled(t, cell.HighestLevel)
-		for _, name := range []string{"silent", "stopped", "renewed", "woken", "restored"} {
-			r.save(plainEvent(event.Claim, name, lease))
-		}
-		r.pass(2 * time.Second)
-		var late []event.Event
-		r.rebootAfter(func() {
-			r.elapse(5 * time.Second)
-			late = []event.Event{r.withUptime(plainEvent(event.Reap, "stopped", 0)), r.withUptime(plainEvent(event.Renew, "renewed", lease))}
-		})
-		if r.sayFarewells(time.Second) > 0 || r.sayFarewells(FarewellWait) != 5 || len(r.Running().Sandboxes) != 5 {
-			t.Fatalf("the reaps are early or missing, or the list is %v", r.Running().Sandboxes)
-		}
-		r.wantBill("silent", 2*time.Second, false)
-
-		r.save(late...)
-		r.save(plainEvent(event.Wake, "woken", lease), plainEvent(event.Renew, "restored", lease))
-		r.pass(time.Second)
-		r.save(plainEvent(event.Reap, "woken", 0), plainEvent(event.Reap, "restored", 0))
-		r.sayFarewells(FarewellWait)
-		r.wantBill("stopped", 7*time.Second, false)
-		r.wantBill("renewed", 7*time.Second, false)
-		r.wantBill("woken", 3*time.Second, true) // as any first event after a reboot that no dated stop precedes
-		r.wantBill("restored", 3*time.Second, true)
-
-		r.must(r.Close())
-		r.reopen()
-		if r.pass(0); r.sayFarewells(FarewellWait) > 0 {
-			t.Error("a restart saves the reaps again")
-		}
-		r.sayFarewells(farewellDoubtWait)
-		r.wantBill("silent", 2*time.Second, true)
-		r.wantBill("stopped", 7*time.Second, false)
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(plainEvent(event.Claim, "s", 10*time.Minute))
+	r.pass(2 * time.Second)
+	r.rebootSoon()
+	r.pass(10 * time.Minute)
+	var wrong error
+	if charged, _ := r.billOf("s"); charged != 2*time.Second {
+		wrong = fmt.Errorf("2s are charged as %v", charged)
 	}
+	testkit.KnownBug(t, 5034, wrong)
 }
 
 func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
@@ -115,13 +77,11 @@ func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
 	r.save(claims...)
 	r.pass(2 * time.Second)
 	r.refuses(cell.TooLarge, plainEvent(event.Claim, "new", 0))
-	r.rebootAfter(func() {})
+	r.rebootSoon()
 	r.save(plainEvent(event.Claim, "new", 0))
-	if reaps := r.sayFarewells(FarewellWait); reaps != len(claims) {
-		t.Errorf("%d reaps are saved", reaps)
+	if listed := r.Running().Sandboxes; !slices.ContainsFunc(listed, func(s running.Sandbox) bool { return s.Sandbox == "new" }) {
+		t.Errorf("the new sandbox is not among the %d that are listed", len(listed))
 	}
-	r.wantBill("0", 2*time.Second, true) // as any stop of a sandbox that the table has forgotten
-	r.wantBill("99999", 2*time.Second, false)
 }
 
 func TestBug5023AStepBackAfterACrashKeepsTheOrderOfUptimes(t *testing.T) {
