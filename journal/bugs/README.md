@@ -977,7 +977,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3302](bug-3302-an-overfull-table-forgot-at-its-start.md) | agent | closed | an overfull table forgot running sandboxes at its start | `TestBug3302AnOverfullTableForgetsNoSandboxWhoseLeaseRanOutInARestart` |
 | [3303](bug-3303-the-table-had-no-bound.md) | agent | closed | some events took unbounded room in the table | `TestBug3303RenewsOfUnknownSandboxesDoNotFillTheTableForGood` |
 | [3304](bug-3304-the-python-example-was-marked.md) | trackers | closed | the Python example's changes were marked after an agent's restart | `TestExampleDaemons` |
-| [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | closed | with no tracker, a suspension was charged in silence | `TestBug3305AnUntrackedEventThatChargesASuspensionIsMarked` |
+| [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | **open** | with no tracker, a suspension was charged in silence | `TestBug3305ASuspensionIsFreeWithNoTracker` |
 | [3320](bug-3320-a-replacement-lost-the-id-prefix.md) | biller | closed | a replacement database lost the id prefix | `TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2` |
 | [3321](bug-3321-a-recovered-cell-took-a-mistyped-database.md) | biller | closed | a recovered cell took a mistyped database | `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase` |
 | [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase` |
@@ -1084,7 +1084,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5009](bug-5009-from-after-a-recovery.md) | biller | closed | after a recovery, a database that follows with --from loses a passed host's usage | `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost` |
 | [5010](bug-5010-restore-at-the-cutoff-drops-billed-events.md) | biller | closed | a restored database at the cutoff drops billed events in silence | `TestBug5010AWindowThatIsProvenWithoutBilledEventsStopsADatabaseThatNeverHadThem` |
 | [5011](bug-5011-rebuilt-database-moves-late-meters.md) | biller | closed | after a recovery, a new or restored database bills late meters in other rows | `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost` |
-| [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md) | biller | closed | a cell that was lost near a window's end took billed events with it | `TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd` |
+| [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md) | biller | **open** | a cell that was lost near a window's end took billed events with it | `TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd` |
 | [5013](bug-5013-billed-events-never-land-again.md) | store | **open** | events that were billed before a recovery never land again | `TestBug5013AnEventThatWasBilledBeforeARecoveryLandsWhenItsDiskTurnsUp` |
 | [5014](bug-5014-the-advice-overwrote-an-intact-copy.md) | operating | closed | the advice overwrote an intact copy | `TestBug5014TheAdviceForAnUnsealedBackupLandsTheDamagedEvents` |
 | [5015](bug-5015-a-timeout-defeated-synchronous-replication.md) | biller | closed | the biller's timeout defeated synchronous replication | `TestBug5015ACommitThatIsGivenUpStillWaitsForTheSynchronousStandby` |
@@ -1103,8 +1103,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5031](bug-5031-a-long-absence-charged-a-dead-sandbox.md) | trackers | closed | a long absence was charged for a dead sandbox |  |
 | [5032](bug-5032-an-end-as-of-now-charged-the-absence.md) | trackers | closed | an end as of now charged a daemon's absence |  |
 | [5033](bug-5033-a-quick-reboot-charged-the-outage.md) | agent | closed | a quick reboot charged the outage |  |
-| [5034](bug-5034-a-reboot-with-no-event-was-charged.md) | agent | closed | a reboot was charged if no event followed it |  |
+| [5034](bug-5034-a-reboot-with-no-event-was-charged.md) | agent | **open** | a reboot was charged if no event followed it | `TestBug5034ARebootEndsTheChargeThoughNoEventFollows` |
 | [5035](bug-5035-a-daemon-in-a-time-namespace.md) | trackers | closed | a daemon in a time namespace was misdated |  |
+| [5036](bug-5036-a-slow-clock-in-an-absence-is-unmarked.md) | agent | **open** | a clock that is slow only in the agent's absence leaves no mark |  |
 | [5040](bug-5040-a-trial-beside-a-paid-plan.md) | delivery | closed | a trial beside a paid subscription dropped its corrections | `TestBug5040ATrialBesideAPaidSubscriptionMakesNothingFree` |
 | [5041](bug-5041-a-new-price-made-paid-time-free.md) | delivery | closed | a new price made another product's trial cover paid time | `TestBug5041ANewPriceMakesNoEarlierTimeFree` |
 | [5042](bug-5042-an-unbilled-tenant-lost-its-refund.md) | delivery | closed | a tenant that became unbilled lost its refund | `TestBug5042ARefundOfATenantThatIsNowUnbilledIsListed` |
@@ -1120,7 +1121,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5063](bug-5063-verify-hid-an-earlier-epochs-damage.md) | agent | closed | `journal verify` hid an earlier epoch's damage | `TestBug5063VerifyShowsTheDamageThatAnEarlierEpochStallsFor` |
 | [5064](bug-5064-followers-were-not-told-of-a-setback.md) | readers | closed | followers were not told of a setback | `TestBug5064AFollowerIsToldOfEachSetbackOnce` |
 | [5065](bug-5065-a-stale-address-recorded-a-false-setback.md) | biller | closed | a stale address recorded a false setback | `TestBug5065ABillerReadsNoStandby` |
-| [5066](bug-5066-restore-of-an-untold-close.md) | biller | closed | a restore of a close that no cell heard of records no setback | `TestBug5066ARestoreOfACloseThatACellWasDownForIsAnUnprovenSetback` |
+| [5066](bug-5066-restore-of-an-untold-close.md) | biller | **open** | a restore of a close that no cell heard of records no setback | `TestBug5066ARestoreOfACloseThatACellWasDownForIsAnUnprovenSetback` |
 | [5067](bug-5067-a-close-passes-a-slow-save.md) | biller | closed | a close passed the save that it needed | `TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell` |
 | [5068](bug-5068-a-restart-cleared-the-delivery-lag.md) | delivery | closed | a restart cleared the alert for a late delivery | `TestBug5068ARestartKeepsTheLag` |
 | [5069](bug-5069-slow-clock-is-passed.md) | store | closed | a host with a slow clock is passed in every window | `TestBug5069AHostWithASlowClockIsAwaitedAndOneWithASlowLinkIsPassed` |
@@ -1161,6 +1162,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5208](bug-5208-restore-forgets-a-cell-below-level-3.md) | biller | **open** | below level 3, a restore can forget a cell | `TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother` |
 | [5210](bug-5210-late-epoch-is-not-named.md) | store | **open** | a host that enrols after a cut is named in no window | `TestBug5210ACutNamesAHostThatEnrolsLateWithEarlierEvents` |
 | [5300](bug-5300-a-refused-upgrade-raised-the-level.md) | store | closed | a refused `cell upgrade` raised the level | `TestBug5300ACellOfTheLastReleaseAtLevel2GoesStraightToLevel4` |
+| [5320](bug-5320-a-late-take-whose-answer-is-lost-twice.md) | trackers | **open** | a late take runs free if its answer is lost twice |  |
+| [5321](bug-5321-an-end-as-of-now-in-a-resumed-history.md) | trackers | **open** | an end as of now charges an absence if it waits for the next agent |  |
 | [5380](bug-5380-a-test-waited-for-a-generation-to-end.md) | archive | closed | a test of the archiver waited for a generation to end | `TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest` |
 | [5381](bug-5381-a-test-had-to-outrun-a-renew.md) | trackers | closed | a test of the Python tracker had to outrun a renew |  |
 | [5400](bug-5400-a-cursor-expired-after-its-opening.md) | readers | closed | one late event at the edge of retention stopped all bills | `TestBug5400ACursorWhoseDefinitionsAreGoneIsRefusedBeforeItsStreamOpens` |
@@ -1172,6 +1175,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5440](bug-5440-a-damaged-definition-loses-intact-events.md) | store | **open** | a damaged definition loses intact events | `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox` |
 | [5441](bug-5441-a-restart-kept-a-clock-dispute.md) | store | closed | a restart kept a dispute between clocks for good | `TestBug5441ADisputeThatARestartRemembersEndsOnceTheClocksAgree` |
 | [5442](bug-5442-a-numbered-newcomer-stranded-kept-events.md) | store | closed | a numbered newcomer stranded the kept events | `TestBug5442KeptEventsAreComparedWithNumberedNewcomers` |
+| [5443](bug-5443-a-slow-boot-charged-the-outage.md) | agent | closed | after a boot with a slow clock, the outage was charged | `TestP1ToP8` |
 | [5444](bug-5444-the-joined-scenario-stopped-its-hosts-too-soon.md) | checks | closed | the black-box scenario `joined` stopped its hosts too soon |  |
 | [5445](bug-5445-a-whole-database-is-refused-as-bills.md) | store | **open** | a recovery refuses a whole database as its bills | `TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor` |
 | [5460](bug-5460-a-kept-time-was-outvoted.md) | store | closed | three rebooted replicas outvoted one that had kept the time | `TestBug5460ATimeThatOneReplicaHasKeptIsNotOutvoted` |
@@ -1181,3 +1185,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5523](bug-5523-a-dropped-event-was-listed-as-its-whole-window.md) | delivery | closed | a dropped event was listed as its whole window | `TestBug5523AWaitingEventIsSentOnceFromIsPutBack` |
 | [5524](bug-5524-a-paused-trials-usage-was-charged.md) | delivery | closed | a paused trial's usage was charged | `TestBug5524LateUsageOfAPausedSubscriptionsTrialIsNotCharged` |
 | [5540](bug-5540-a-prompt-stop-before-a-resize.md) | trackers | closed | bug 5021 remained for a stop that was recorded at once |  |
+| [5541](bug-5541-a-restart-swapped-two-resizes.md) | trackers | closed | an agent's restart swapped two resizes |  |
+| [5542](bug-5542-a-late-end-and-a-restart-freed-the-next-run.md) | trackers | closed | a late end and an agent's restart made the next run free |  |
+| [5543](bug-5543-an-upgrade-in-a-time-namespace-looked-like-a-reboot.md) | agent | closed | a Go daemon's upgrade in a time namespace looked like a reboot |  |
+| [5560](bug-5560-copy-of-an-earlier-release-has-no-home.md) | biller | closed | a copy of a database of 0.6.0 still changes its original | `TestBug5560ACopyThatHasNoHomeYetTakesItsOriginals` |
+| [5561](bug-5561-from-after-a-recovery-without-bills.md) | biller | closed | after a recovery without bills, --from loses a passed host | `TestBug5561AfterARecoveryWithoutBillsTheNewFlagShowsHowTheOldDatabaseMayHaveClosed` |
