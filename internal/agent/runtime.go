@@ -20,6 +20,8 @@ const (
 	// A day of ids keeps so much live that the soft limit would leave no room for garbage. Up to
 	// raisedLimitBytes, the limit rises to leave this much.
 	garbageBytes, raisedLimitBytes = 8 << 20, 41 << 20
+	// Past that, each live byte brings room for a byte of garbage, up to this.
+	crowdedGarbageBytes = 30 << 20
 	// The program's mapped pages grow to about 16 MiB, though steady work needs about 8. While more than
 	// crowdedBytes are live, as with a large tracker, those pages are given back at this interval.
 	crowdedBytes, releaseEvery = 12 << 20, time.Second / 4
@@ -60,6 +62,6 @@ func followLiveHeap(before int64) {
 func memoryLimit(live, gaps int64) int64 {
 	roomy := min(live+gaps+runtimeBytes+garbageBytes, raisedLimitBytes)
 	// With more live than raisedLimitBytes the agent is past 64 MiB anyway, and a tight limit would only multiply its work.
-	least := live*9/8 + runtimeBytes + max(live-raisedLimitBytes, 0)
+	least := live*9/8 + runtimeBytes + min(max(live-raisedLimitBytes, 0), crowdedGarbageBytes)
 	return max(softLimitBytes, roomy, least)
 }

@@ -6,6 +6,8 @@
 
 **Fix.** Past 41 MiB, each live byte brings room for a byte of garbage. The peak rises from about 120 MiB to about 150. A full table is searched at most once a second.
 
+That room now ends at 30 MiB. Later fixes had raised the peak of a takeover to about 171 MiB, and once to 194 on overloaded cores, against the test's 192.
+
 **Left.** The restart now costs about 10 s. A first start still costs about 16 s against 4.7, since the heap grows through the range where the limit is tight.
 
 **Tests.** `TestBug3405ALargeHeapHasRoomForGarbage` and `TestAFullAgentRefusesOnlyNewSandboxes`.
