@@ -46,6 +46,7 @@ func BenchmarkFleet(b *testing.B) {
 		{name: "six-narrow", window: short, every: every, distant: true, live: 6 * short, beside: narrowAndWatched},
 		{name: "outage", window: short, every: every, distant: true, live: 3 * short, beside: narrowAndWatched, outage: 12 * time.Second},
 		{name: "tracked-churn", window: short, every: every, distant: true, tracked: true, life: time.Minute},
+		{name: "hot-tenant", window: short, every: time.Second, distant: true, live: 2 * short, life: 5 * time.Second, hot: true},
 		{name: "shortest", window: 10 * time.Second, every: 3 * time.Second},
 		{name: "short-plain", window: short, every: every, plain: true},
 		{name: "hour-distant", window: time.Hour, every: every, distant: true},
@@ -69,6 +70,7 @@ type fleetCase struct {
 	distant  bool          // whether the database is PostgreSQL, 7 ms away, and not SQLite
 	tracked  bool          // whether the events are a tracker's
 	life     time.Duration // of a sandbox, if it is not 17 minutes
+	hot      bool          // whether the tenants and terms are those of workloads/hot-tenant.yaml, which has 200,000 sandboxes
 	byTenant bool
 	absence  time.Duration // for which a host holds the watermark, from the start of the live part
 	outage   time.Duration // for which the cells are down, up to the end of the first live window
@@ -83,6 +85,9 @@ func (c fleetCase) cells(b *testing.B, f *fleetClock) (sources []source) {
 	w := &workload.Workload{Seed: 1, Tenants: *fleetSandboxes / 10, TenantZipf: 1, SandboxesPerHost: *sandboxesPerHost, Lifetime: cmp.Or(c.life, 17*time.Minute), Labels: 3}
 	if !c.plain {
 		w.Dimensions, w.Sizes, w.Usage = 2, 1, 0.2
+	}
+	if c.hot {
+		w.Tenants, w.TenantZipf, w.Dimensions, w.Sizes = *fleetSandboxes/2, 1.5, 8, 2
 	}
 	model, pages := traffic.NewModel(w), max(*fleetSandboxes / *sandboxesPerHost / hostsPerPage() / 2, 1)
 	for i := range 2 {
