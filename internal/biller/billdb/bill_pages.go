@@ -31,7 +31,7 @@ func (d *dialect) storedSheet(format int, table string) string {
 	if !d.hasPages(format) {
 		return "s.lines"
 	}
-	return "CASE s.lines WHEN '' THEN (SELECT data " + pageOfSheet(table) + ") ELSE convert_to(s.lines, 'UTF8') END"
+	return "CASE s.lines WHEN '' THEN (SELECT " + schema.WholePage() + " " + pageOfSheet(table) + ") ELSE convert_to(s.lines, 'UTF8') END"
 }
 
 // jsonPerPage is about how many times longer a page's rows are as JSON.
@@ -42,7 +42,8 @@ func (d *dialect) sheetSize(format int) string {
 	if !d.hasPages(format) {
 		return "octet_length(s.lines)"
 	}
-	return fmt.Sprintf("CASE s.lines WHEN '' THEN coalesce((SELECT %d * octet_length(data) %s), 0) ELSE octet_length(s.lines) END", jsonPerPage, pageOfSheet("sheets"))
+	return fmt.Sprintf("CASE s.lines WHEN '' THEN coalesce((SELECT %d * %s %s), 0) ELSE octet_length(s.lines) END",
+		jsonPerPage, schema.PageLength(), pageOfSheet("sheets"))
 }
 
 func pageOfSheet(table string) string {
@@ -56,9 +57,9 @@ func selectPagedPieces(condition string, first, last int) string {
 	place := func(parameter int) string {
 		return fmt.Sprintf("(CAST($%d AS BIGINT) >> 32, (CAST($%[1]d AS BIGINT) & %d) - %d)", parameter, int64(1<<32-1), int64(pagedBit))
 	}
-	return fmt.Sprintf(`SELECT commit_number, (CAST(sheet AS BIGINT) << 32) + %d + page, NULL, data FROM line_batches AS b CROSS JOIN bill_pages AS p
+	return fmt.Sprintf(`SELECT commit_number, (CAST(sheet AS BIGINT) << 32) + %d + page, NULL, %s FROM line_batches AS b CROSS JOIN bill_pages AS p
 		WHERE p.window_start = b.window_start AND p.batch = b.batch AND page > 0 AND (sheet, page) >= %s AND (sheet, page) <= %s AND %s`,
-		int64(pagedBit), place(first), place(last), condition)
+		int64(pagedBit), schema.WholePage(), place(first), place(last), condition)
 }
 
 // storedPiece is a row of line_pieces, or else a page, which has no words.

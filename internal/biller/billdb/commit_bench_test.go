@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
@@ -64,49 +65,82 @@ func serve(b *testing.B, delay time.Duration) string {
 	return database.URL(testkit.Must(database.NewRelay(b.Context(), server.Addr, delay)).Addr())
 }
 
-// BenchmarkCommit makes the rows and lines of ten million sandboxes durable. It gives the median and the slowest
-// of nine commits, and the CPU time of this process, which includes the relay to PostgreSQL.
+// BenchmarkCommit makes bills durable. It gives the median and the slowest of nine commits, the median of what followed their staging,
+// and the CPU time of this process, which includes the relay to PostgreSQL.
 func BenchmarkCommit(b *testing.B) {
+	distant, local := func(b *testing.B) string { return serve(b, *roundTrip) }, func(b *testing.B) string { return b.TempDir() + "/bills.db" }
+	fleet := func(partly float64) func() billing.Bill {
+		return func() billing.Bill { return billing.Bill{Lines: fleetRows(10_000_000, partly)} }
+	}
 	for _, c := range []struct {
-		name   string
-		dsn    func(*testing.B) string
-		partly float64
+		name    string
+		dsn     func(*testing.B) string
+		bill    func() billing.Bill
+		windows int // in each commit
 	}{
-		{"steady", func(b *testing.B) string { return serve(b, *roundTrip) }, 0.06},
-		{"short-lives", func(b *testing.B) string { return serve(b, *roundTrip) }, 1},
-		{"sqlite", func(b *testing.B) string { return b.TempDir() + "/bills.db" }, 0.06},
+		{"steady", distant, fleet(0.06), 1},
+		{"short-lives", distant, fleet(1), 1},
+		{"sqlite", local, fleet(0.06), 1},
+		{"passed", distant, func() billing.Bill { return returnBill(300) }, 1},
+		{"passed-sqlite", local, func() billing.Bill { return returnBill(300) }, 1},
+		{"awaited", distant, func() billing.Bill { return returnBill(0) }, 25},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			db, rows := openNew(b, c.dsn(b)), fleetRows(10_000_000, c.partly)
+			db, bill := openNew(b, c.dsn(b)), c.bill()
 			session := load(b, db)
-			testkit.Check(b, session.Write(b.Context(), hour(0, rows...))) // which adds the tenants
-			var took, cpu []time.Duration
-			for window := 1; window <= 9; window++ {
+			var took, unstaged, cpu []time.Duration
+			for commit := range 10 { // the first adds the tenants
+				write := new(Write)
+				for i := range c.windows {
+					write.Windows = append(write.Windows, hour(commit*c.windows + i).Windows[0])
+					write.Windows[i].Bill = bill
+				}
 				session.Tidy(b.Context())
 				runtime.GC()
 				began, used := time.Now(), cpuTime()
-				testkit.Check(b, session.Write(b.Context(), hour(window, rows...)))
-				took, cpu = append(took, time.Since(began)), append(cpu, cpuTime()-used)
+				testkit.Check(b, session.Write(b.Context(), write))
+				took, unstaged, cpu = append(took, time.Since(began)), append(unstaged, time.Since(write.Staged)), append(cpu, cpuTime()-used)
 			}
-			b.Log(took)
-			slices.Sort(took)
-			slices.Sort(cpu)
+			b.Log(took[1:])
+			median := func(all []time.Duration) float64 { return slices.Sorted(slices.Values(all[1:]))[4].Seconds() * 1e3 }
 			count := 0
-			for i := range rows {
-				count += rows[i].Lines.Len()
+			for i := range bill.Lines {
+				count += bill.Lines[i].Lines.Len()
 			}
-			b.ReportMetric(float64(len(rows)), "rows")
+			b.ReportMetric(float64(len(bill.Lines)), "rows")
 			b.ReportMetric(float64(count), "lines")
-			b.ReportMetric(took[len(took)/2].Seconds()*1e3, "median-ms")
-			b.ReportMetric(took[len(took)-1].Seconds()*1e3, "slowest-ms")
-			b.ReportMetric(cpu[len(cpu)/2].Seconds()*1e3, "cpu-ms")
-			var bytes float64
-			if db.sql.QueryRow("SELECT sum(length(data)) FROM bill_pages").Scan(&bytes) == nil {
+			b.ReportMetric(median(took), "median-ms")
+			b.ReportMetric(slices.Max(took[1:]).Seconds()*1e3, "slowest-ms")
+			b.ReportMetric(median(unstaged), "transaction-ms")
+			b.ReportMetric(median(cpu), "cpu-ms")
+			var bytes, stored float64
+			if db.sql.QueryRow("SELECT sum(length(data)), pg_total_relation_size('bill_pages') FROM bill_pages").Scan(&bytes, &stored) == nil {
 				b.ReportMetric(bytes/10e6, "MB")
+				b.ReportMetric(stored/10e6, "stored-MB")
 			}
 			b.ReportMetric(0, "ns/op")
 		})
 	}
+}
+
+// returnBill has the rows of 4,000 tenants with no dimensions, and an adjustment of each for so many windows.
+func returnBill(missed int) billing.Bill {
+	rows, r := newRows(4000), rand.New(rand.NewPCG(1, 1))
+	usage := func() (u billing.Usage) {
+		micros := r.Uint64N(2e8)
+		u.Running[0], u.Sized[0][0], u.Sized[1][0] = micros, micros*1000+r.Uint64N(1e7)*1000, micros*1024+r.Uint64N(1e7)*1024
+		return u
+	}
+	var adjustments []billing.Adjustment
+	for i := range rows {
+		rows[i].Usage = usage()
+		rows[i].Events = 1 + r.Uint64N(500)
+		for n := range missed {
+			adjusted := billingtest.Start.Add(time.Duration(-1-n) * time.Hour)
+			adjustments = append(adjustments, billing.Adjustment{For: adjusted, Line: billing.Line{Tenant: rows[i].Tenant, Usage: usage()}})
+		}
+	}
+	return billing.Bill{Lines: rows, Adjustments: billing.NewAdjustments(adjustments...)}
 }
 
 func cpuTime() time.Duration {

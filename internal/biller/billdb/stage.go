@@ -3,7 +3,6 @@ package billdb
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -47,6 +45,7 @@ type staging struct {
 	lines       int     // about how many rows and lines they have
 	leastSheets int     // with those of the adjustments
 	pages       atomic.Int64
+	fragments   atomic.Int64      // of those, which are the table's rows
 	onSent      func(pages int64) // may be nil
 }
 
@@ -184,10 +183,10 @@ func (s *staging) commit(ctx context.Context, tx *transaction) error {
 	}
 	starts := jsonText(s.starts)
 	starts = "{" + starts[1:len(starts)-1] + "}"
-	tx.count("bill_pages", s.pages.Load())
+	tx.count("bill_pages", s.fragments.Load())
 	return errors.Join(
-		tx.require(ctx, int(s.pages.Load()), errUnstaged, "SELECT 1"+inWindows+"batch = $2", starts, s.batch),
-		tx.send(ctx, "DELETE"+inWindows+"batch < $2"+unclaimed, starts, s.batch), // two ranges of the index, which skip this batch
+		tx.require(ctx, int(s.pages.Load()), errUnstaged, "SELECT 1"+inWindows+"batch = $2 AND page >= 0", starts, s.batch), // a page's fragments are in one transaction
+		tx.send(ctx, "DELETE"+inWindows+"batch < $2"+unclaimed, starts, s.batch),                                            // two ranges of the index, which skip this batch
 		tx.send(ctx, "DELETE"+inWindows+"batch > $2"+unclaimed, starts, s.batch),
 		s.db.insert(ctx, tx, &s.batches))
 }
@@ -199,79 +198,4 @@ func (s *staging) drop(ctx context.Context) {
 	if !s.isEmpty() {
 		_, _ = s.db.sql.ExecContext(ctx, unclaimed, s.starts, s.batch) // if this fails, they only take room
 	}
-}
-
-// pageWriter encodes sheets as rows of table bill_pages, in the binary format of COPY.
-type pageWriter struct {
-	*staging
-	to          io.Writer
-	rows, lines billtext.PageEncoder
-	out         []byte
-}
-
-func (w *pageWriter) writeAll(next nextSheet) error {
-	const signature, flagsAndExtension, trailer = "PGCOPY\n\xff\r\n\x00", "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
-	w.out = append(w.out, signature+flagsAndExtension...)
-	sheet, err := next()
-	for ; sheet != nil; sheet, err = next() {
-		if err := w.writeSheet(sheet); err != nil {
-			return err
-		}
-	}
-	if err != nil {
-		return err
-	}
-	_, err = w.to.Write(append(w.out, trailer...))
-	return err
-}
-
-// writeSheet shares out the lines as lines.go describes.
-func (w *pageWriter) writeSheet(sheet *stagedSheet) (err error) {
-	w.rows.Unit = int64(sheet.window.End - sheet.window.Start)
-	w.lines.Unit = w.rows.Unit
-	page := 1
-	endPiece := func() {
-		if w.lines.Len() > 0 && err == nil {
-			err = w.writePage(sheet, page, &w.lines)
-			page++
-		}
-	}
-	for i := 0; i < sheet.count && err == nil; i++ {
-		row := sheet.row(i)
-		count := row.Lines.Len()
-		if w.lines.Len()+count > LinesPerPart {
-			endPiece()
-		}
-		w.rows.AddRow(row, page*min(count, 1))
-		for part := 0; part*LinesPerPart < count && err == nil; part++ {
-			if err = w.lines.AddLines(row, part); count > LinesPerPart {
-				endPiece()
-			}
-		}
-	}
-	if endPiece(); err != nil {
-		return err
-	}
-	return w.writePage(sheet, 0, &w.rows)
-}
-
-func (w *pageWriter) writePage(sheet *stagedSheet, page int, encoder *billtext.PageEncoder) (err error) {
-	const columns, enough = 5, 60 << 10
-	be := binary.BigEndian
-	out := be.AppendUint16(w.out, columns)
-	out = be.AppendUint64(be.AppendUint32(out, 8), uint64(sheet.window.Start))
-	out = be.AppendUint64(be.AppendUint32(out, 8), uint64(w.batch))
-	out = be.AppendUint32(be.AppendUint32(out, 4), uint32(sheet.number))
-	out = be.AppendUint32(be.AppendUint32(out, 4), uint32(page))
-	at := len(out)
-	w.out = encoder.End(be.AppendUint32(out, 0))
-	be.PutUint32(w.out[at:], uint32(len(w.out)-at-4))
-	w.pages.Add(1)
-	if len(w.out) >= enough {
-		_, err = w.to.Write(w.out)
-		if w.out = w.out[:0]; err == nil && w.onSent != nil {
-			w.onSent(w.pages.Load())
-		}
-	}
-	return err
 }

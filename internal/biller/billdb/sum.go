@@ -242,8 +242,8 @@ func (d *dialect) selectListedPieces(format int) string {
 	words, lines := column("words"), column("lines")
 	if d.hasPages(format) {
 		words = fmt.Sprintf("CASE n & %d WHEN 0 THEN %s END", int64(pagedBit), words)
-		lines = fmt.Sprintf("CASE n & %d WHEN 0 THEN %s ELSE (SELECT data FROM bill_pages %s sheet = n >> 32 AND page = n & %d) END",
-			int64(pagedBit), column("convert_to(lines, 'UTF8')"), inBatch, pagedBit-1)
+		lines = fmt.Sprintf("CASE n & %d WHEN 0 THEN %s ELSE (SELECT %s FROM bill_pages AS p %s sheet = n >> 32 AND page = n & %d) END",
+			int64(pagedBit), column("convert_to(lines, 'UTF8')"), schema.WholePage(), inBatch, pagedBit-1)
 	}
 	return d.schema.Expand("SELECT place, " + words + ", " + lines + " FROM " + listed)
 }

@@ -111,7 +111,7 @@ func (d *Dialect) pagedViews() string {
 		// Each OFFSET has a value worked out once, and not at each use. The first also has the pages looked up for each sheet:
 		// in a plain join the planner would expect almost no rows, and so read all sheets for one tenant, or all tenants for each page.
 		records = `LATERAL (
-		SELECT data || '' AS data, CAST(CAST('x' || encode(substring(data FROM 2 FOR 4), 'hex') AS BIT(32)) AS INTEGER) AS size
+		SELECT %s AS data, CAST(CAST('x' || encode(substring(data FROM 2 FOR 4), 'hex') AS BIT(32)) AS INTEGER) AS size
 		FROM bill_pages AS p WHERE p.window_start = s.window_start AND p.sheet = %s AND %s
 		AND batch = (SELECT batch FROM line_batches AS b WHERE b.window_start = s.window_start AND b.commit_number = s.commit_number) OFFSET 0) AS fetched,
 	LATERAL (SELECT CAST(convert_from(substring(fetched.data FROM 6 FOR size), 'UTF8') AS jsonb) AS words,
@@ -130,10 +130,12 @@ func (d *Dialect) pagedViews() string {
 	)
 	meters := func(first int) string { return fmt.Sprintf(named, "amount", first, 1) }
 	sizes := func(first int) string { return fmt.Sprintf(named, "CAST(amount AS NUMERIC) * "+factor, first, 0) }
-	pageRows := func(table string) string { return fmt.Sprintf(records, PagedSheet(table), "page = 0", "records") }
+	pageRows := func(table string) string {
+		return fmt.Sprintf(records, WholePage(), PagedSheet(table), "page = 0", "records")
+	}
 	rows := func(table string) string { return table + " AS s, " + pageRows(table) }
 	lines := func(table string) string {
-		return table + " AS s, " + fmt.Sprintf(records, PagedSheet(table), "page > 0", "unnest(string_to_array(records, 'b'))")
+		return table + " AS s, " + fmt.Sprintf(records, WholePage(), PagedSheet(table), "page > 0", "unnest(string_to_array(records, 'b'))")
 	}
 	// The two forms meet within each sheet. If the whole view were a union, a join or a LIMIT could use no index, and would decode every sheet.
 	anyRows := func(table string) string {

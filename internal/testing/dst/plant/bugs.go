@@ -118,7 +118,7 @@ var bugs = []bug{
 	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
 	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
 	{"pages: a size is stored whole, and read with its factor", "biller/billdb/billtext/page_encode.go", "e.addSum(&sizes[i].Sum, factor)", "e.addSum(&sizes[i].Sum, 1)"},
-	{"pages: two parts of a row share a page", "biller/billdb/stage.go", "part); count > LinesPerPart", "part); count > 2*LinesPerPart"},
+	{"pages: two parts of a row share a page", "biller/billdb/stage_pages.go", "part); count > LinesPerPart", "part); count > 2*LinesPerPart"},
 	{"abridged: a link leads out of its leg", "biller/billing/fold/abridge.go", "link != 0 && event.Seq(link) < seq-p.barrier", "link != 0"},
 	{"abridged: a renew repeats the terms of a stop", "biller/billing/fold/track.go", "!justRenews || !t.running()", "!justRenews"},
 	{"abridged: a renew with only meters is a plain one", "biller/billing/fold/abridge.go", " && w.shapes[ref].marks == 0", ""},
