@@ -43,6 +43,7 @@ type worker struct {
 	eventCounts eventCounts
 	clerk       lines.Clerk
 	rateClerk   rates.Clerk
+	intervals   *intervals // nil until it has any
 	setsGiven   uint8      // by its arrivals, as in State
 	reach       event.Time // likewise, as in Finds
 	unresolved  []Unresolved
@@ -80,6 +81,7 @@ func (b *Book) Advance(slice *fold.Slice) error {
 	if b.AsOf != event.Unset && slice.Start != b.AsOf {
 		panic(fmt.Sprintf("billing: a slice begins at %v, after one that ended at %v", slice.Start, b.AsOf))
 	}
+	b.rememberDepartures(slice.Start)
 	if err := b.billRound(b.newRound(slice, b.totals, b.partyFor(slice))); err != nil {
 		return err
 	}
@@ -139,6 +141,9 @@ func (b *Book) Close() (Bill, error) {
 	bill.add(carry.Counts)
 	bill.Early = carry.Earlier
 	bill.Finds, b.finds = b.finds, Finds{}
+	for _, w := range b.workers {
+		w.intervals = nil // a return makes them large
+	}
 	return bill, err
 }
 
@@ -188,6 +193,7 @@ func (b *Book) withWorkers(r *round, run func() error) error {
 		w.before.Unlabelled, w.after.Unlabelled = unlabelled, unlabelled
 	}
 	err := run()
+	b.sumAllIntervals()
 	cached := 0
 	for _, w := range b.workers {
 		r.totals.take(w)
@@ -255,7 +261,7 @@ func (w *worker) billShard() {
 		w.collect(g)
 		sb := &w.newcomer
 		sb.Reset()
-		sb.Key, sb.Tenant, sb.Whole, sb.Horizon = g.key, g.tenant, whole, w.book.firstHorizon(w.Start)
+		sb.Key, sb.Tenant, sb.Whole, sb.Horizon = g.key, g.tenant, whole, w.horizonOfNewcomer(&g.key, g.tenant)
 		if len(w.named) > 0 {
 			w.takeUnnamed(sb)
 		}

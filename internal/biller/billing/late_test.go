@@ -1,10 +1,14 @@
 package billing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -33,5 +37,65 @@ func TestBug5104EventsThatAreAlwaysLateNeedNothingOfTheirSandboxsPast(t *testing
 				}
 			})
 		}
+	}
+}
+
+// returnedBook bills a passed host's sandboxes at the cutoff, one window at a time.
+type returnedBook struct {
+	*testing.T
+	options billing.Options
+	pages   countedPages
+	book    *billing.Book
+	now     event.Time
+	seq     event.Seq
+}
+
+func newReturnedBook(t *testing.T) *returnedBook {
+	x := &returnedBook{T: t, now: billingtest.Start.Add(6 * time.Hour).Window(time.Minute), seq: 1}
+	x.options = billing.Options{Cells: 1, Window: time.Minute, MaxBytes: 640 << 20, Pages: &x.pages, CloseAt: fold.CloseAt{{Cutoff: true}}}
+	x.book = billing.New(x.options, 1)
+	x.book.Since = 1
+	return x
+}
+
+// land gives each of some names a life of so many seconds, and returns how many more the window bills. It archives them.
+func (x *returnedBook) land(from event.Time, seconds int, names ...string) (billed int64, saved billing.State) {
+	var b event.Builder
+	for _, name := range names {
+		b.Add(&event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: from, Values: []event.Value{{Name: event.LeaseMS, Amount: 300_000}}})
+		b.Add(&event.Event{Type: event.Reap, Tenant: "t", Sandbox: name, Time: from.Add(time.Duration(seconds) * time.Second)})
+	}
+	folder, end := x.book.Folder(), x.now.Add(time.Minute)
+	defer folder.Discard()
+	testkit.Must(folder.Fold([]billing.Batch{{Producer: event.Producer{Host: "h", Epoch: 1}, FirstSeq: x.seq, Columns: &b.Columns, Cutoff: x.now}}, x.now))
+	for x.seq += event.Seq(b.Len()); x.now < end; x.now = x.book.AsOf {
+		testkit.Check(x, x.book.Advance(folder.Seal(x.now, end)))
+	}
+	for _, line := range testkit.Must(x.book.Close()).Lines {
+		billed += line.Running.Big().Int64() / 1e6
+	}
+	saved, _, err := x.book.Save()
+	testkit.Check(x, err)
+	return billed, saved
+}
+
+func TestBug5600OnlyALateNameThatHasLatelyLeftAsksTheArchive(t *testing.T) {
+	x := newReturnedBook(t)
+	for life := range 10 {
+		var names []string
+		for i := range 100 {
+			names = append(names, fmt.Sprint(life, "-", i))
+		}
+		if billed, _ := x.land(billingtest.Start.Add(time.Duration(life)*time.Minute), 30, names...); billed != 3000 || x.pages.finds > 0 {
+			t.Fatalf("new names are billed %d s, and the archive is asked %d times", billed, x.pages.finds)
+		}
+	}
+	// A second report of a life adds only what it outlasts the first by, which is nothing: the first reap has ended it.
+	if billed, _ := x.land(billingtest.Start, 40, "0-0"); billed != 0 || x.pages.finds != 1 {
+		t.Errorf("a name that has left is billed %d s more, and the archive is asked %d times", billed, x.pages.finds)
+	}
+	x.book.Proven(x.now)
+	if billed, _ := x.land(billingtest.Start, 40, "0-1"); billed != 0 || x.pages.finds != 2 {
+		t.Errorf("behind the proof, it is billed %d s more, and the archive is asked %d times", billed, x.pages.finds)
 	}
 }

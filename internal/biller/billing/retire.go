@@ -3,7 +3,9 @@ package billing
 import (
 	"slices"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
@@ -15,6 +17,34 @@ func (w *worker) retire(sb *state.Sandbox, name string, steps []rules.Step) {
 	}
 	w.list = w.book.store.EncodeSteps(append(w.list[:0], sb.Older()...), steps, state.Unarchivable)
 	w.archiveList(sb, name)
+	w.book.store.Departures[sb.Key[0]].Add(sb.Key.Locator(w.book.Tenants.Value(sb.Tenant)), w.End)
+}
+
+// rememberDepartures comes before each slice, given its start. Only the cutoff makes late events common enough to repay the memory.
+func (b *Book) rememberDepartures(start event.Time) {
+	if len(b.CloseAt) > 0 && !b.hasLegacy() { // an upgrade archives names in ways of its own
+		b.store.RememberDepartures(b.MaxBytes/64, max(start, b.Ahead.Through))
+	}
+}
+
+// Proven says that no cell has any more events to land with a time before the given one. No bill depends on it.
+func (b *Book) Proven(through event.Time) {
+	defer b.Guard.Hold()()
+	b.store.TrimDepartures(through)
+}
+
+// horizonOfNewcomer returns the Horizon of a sandbox that its shard lacks, given the worker's arrivals. Any earlier life of its name
+// had come to rest when it left memory.
+func (w *worker) horizonOfNewcomer(key *ident.Key, tenant uint32) event.Time {
+	from := w.Start
+	for i := range w.arrivals {
+		from = min(from, w.arrivals[i].Place)
+	}
+	if from < w.Start {
+		left := w.book.store.Departures[key[0]].LeftBy(key.Locator(w.book.Tenants.Value(tenant)))
+		from = min(max(from, left), w.Start)
+	}
+	return w.book.firstHorizon(from)
 }
 
 // putAway adds to a sandbox's older steps, and archives them if they are many.

@@ -369,11 +369,8 @@ func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, c *rules.Cov
 	// A row and its lines include its adjustments.
 	w.line(sb.Tenant).charge(&c.Size, sign*(to-from))
 	w.chargeLine(account{w.window, sb.Tenant}, &c.Size, c.Sets, sign*(to-from))
-	for window := from.Window(w.book.Window); window < min(to, w.window); window += w.book.Length {
-		var usage Usage
-		usage.charge(&c.Size, sign*(min(to, window+w.book.Length)-max(from, window)))
-		w.clerk.AddAdjusted(lines.Account{Window: window, Tenant: sb.Tenant}, new(usage.time()))
-		w.addToLine(account{window, sb.Tenant}, c.Sets, &usage)
+	if from < w.window {
+		w.adjust(sb.Tenant, c, from, min(to, w.window), sign)
 	}
 }
 

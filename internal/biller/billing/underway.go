@@ -67,6 +67,7 @@ func (b *Book) sortSlice(r *round) error {
 
 // settleWorkers adds to a round's totals all that the workers have gathered so far. They must all be between tasks.
 func (b *Book) settleWorkers(r *round) {
+	b.sumAllIntervals()
 	for _, w := range b.workers {
 		if w.round != nil {
 			r.totals.take(w)

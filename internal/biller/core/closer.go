@@ -129,6 +129,7 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 		if err := c.prove(outcome.Part); err != nil {
 			return outcome, err
 		}
+		c.book.Proven(outcome.Part.CompleteThrough)
 		return outcome, c.noteLeasing(start)
 	}
 	return outcome, nil

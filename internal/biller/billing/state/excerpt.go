@@ -22,6 +22,7 @@ func (st *Store) CopyTo(to *Store, wanted *tags.Wanted, prepaid func(Packed)) er
 	_, held := st.Stowed()
 	return st.Pool.Do(ident.Shards, held*nanosPerSandbox+int(st.StowedBytes()), func(_, i int) error {
 		from := &st.Shards[i]
+		to.Departures[i] = st.Departures[i].clone()
 		if from.stowed.mayHave(wanted) {
 			from = from.Clone()
 			if err := st.Fetch(from); err != nil {

@@ -13,6 +13,7 @@ import (
 // Graft replaces all that the Store has of some tenants with what another had, which was saved as a file and runs.
 func (st *Store) Graft(file int64, runs []history.Run, grafted func(tenant string) bool) error {
 	defer st.Measure()
+	st.ForgetDepartures()
 	if err := st.graftRuns(runs, grafted); err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type Store struct {
 	// Runs is the archive. The list is replaced and never changed, so a checkpoint may share it.
 	Runs []history.Run
 
+	Departures [ident.Shards]Departures
+
 	Forgetting Forgetting
 	Sifting    int64 // the saved Book that a Merge is reading, or 0
 	lastSaved  int64 // the file of this Store's last Save

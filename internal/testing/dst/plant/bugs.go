@@ -111,6 +111,10 @@ var bugs = []bug{
 	{"due: a recovered cell's late events are lost", "biller/billdb/cutoff.go", "if named.To < closedThrough {", "if true {"},
 	{"due: a transcript forgets the cutoff", "biller/billing/fold/fold.go", "w.remember(p, batch, c, places)", "w.remember(p, batch, batch.Columns, places)"},
 	{"due: a restored database forgets the setting", "biller/cutoff.go", "if len(lost) == 0 {", "if true {"},
+	{"due: a name that has left counts as new", "biller/billing/state/departures.go", "d.slots == 0 || slices.Contains(d.latest, print)", "d.slots == 0"},
+	{"due: a restart takes every name for new", "biller/billing/state/departures.go", "if len(st.Runs) == 0 && st.RetiredBytes() == 0 {", "if true {"},
+	{"due: a proof makes names new", "biller/billing/state/departures.go", "d.floor, d.latest = d.until, nil", "d.latest = nil"},
+	{"due: an interval fills no whole window", "biller/billing/intervals.go", "whole.add(&s.rises[i])", ""},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
 
 	// The pages of the billing database. Each is caught by the seeded test of their streams, unless byHand names another test.

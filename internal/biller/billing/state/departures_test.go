@@ -1,0 +1,47 @@
+package state
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+)
+
+// Tables fill, overflow the memory and are trimmed. A copy must go on answering for the time at which it was made.
+func TestNoNameLeftLaterThanItsDeparturesSay(t *testing.T) {
+	for seed := range uint64(50) {
+		r, st := rand.New(rand.NewPCG(seed, 0)), new(Store)
+		st.RememberDepartures(ident.Shards*4<<r.IntN(10), event.Unset)
+		d, left := &st.Departures[0], map[int64]event.Time{}
+		var copied Departures
+		var copiedAt event.Time
+		spared := 0
+		for now := event.Time(1); now < 500; now++ {
+			for range r.IntN(4) {
+				locator := r.Int64N(1000)
+				d.Add(locator, now)
+				left[locator] = now
+			}
+			switch r.IntN(40) {
+			case 0:
+				st.TrimDepartures(now - event.Time(r.IntN(100)))
+			case 1:
+				copied, copiedAt = d.clone(), now
+			}
+			for range 20 {
+				locator := r.Int64N(1000)
+				at := left[locator]
+				if d.LeftBy(locator) < at || at <= copiedAt && copied.LeftBy(locator) < at {
+					t.Fatalf("seed %d: %d left at %d, and not by %d or %d", seed, locator, at, d.LeftBy(locator), copied.LeftBy(locator))
+				}
+				if d.LeftBy(locator) < now {
+					spared++
+				}
+			}
+		}
+		if spared < 4000 { // about half of the names never leave
+			t.Errorf("seed %d: only %d of 10,000 names are spared the archive", seed, spared)
+		}
+	}
+}
