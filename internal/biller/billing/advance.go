@@ -101,7 +101,7 @@ func (b *Book) billRound(r *round) error {
 	if err := b.payThrough(r.totals, r.party, r.Start, r.window+b.Length); err != nil {
 		return err
 	}
-	if err := b.sortSlice(r); err != nil {
+	if err := b.besidePreviews(func() error { return r.Sort(b.pool, b.MaxBytes) }); err != nil {
 		return err
 	}
 	// A slice that is too large for memory takes several turns, between which the archive is written.
@@ -130,7 +130,13 @@ func (b *Book) billRound(r *round) error {
 			return err
 		}
 	}
-	return r.addMeters(b)
+	if err := r.addMeters(b); err != nil || r.rehearsal {
+		return err
+	}
+	return b.besidePreviews(func() error {
+		r.totals.ledger.OrderAhead()
+		return nil
+	})
 }
 
 // Close returns the bill of the window that the last slice ended, and begins the next.

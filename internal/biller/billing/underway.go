@@ -56,13 +56,12 @@ func (b *Book) workOpenly(r *round, tasks, nanos int, do func(w *worker, task in
 	})
 }
 
-// sortSlice sorts a round's slice. That changes nothing of the Book, so previews may go on meanwhile.
-func (b *Book) sortSlice(r *round) error {
-	sort := func() error { return r.Sort(b.pool, b.MaxBytes) }
+// besidePreviews does work of a round that changes nothing which they read, so they may go on meanwhile.
+func (b *Book) besidePreviews(work func() error) error {
 	if !b.InRound() {
-		return sort()
+		return work()
 	}
-	return b.Guard.Beside(sort)
+	return b.Guard.Beside(work)
 }
 
 // settleWorkers adds to a round's totals all that the workers have gathered so far. They must all be between tasks.

@@ -28,7 +28,7 @@ type Closing struct {
 // Close begins to close the window. Once every stripe is finished and emptied, the Ledger is ready for the next.
 func (l *Ledger) Close() Closing {
 	l.shelf = l.room.newShelf(0)
-	l.dictionary.Store(new(dictionary))
+	l.dictionary.Store(l.room.newDictionary())
 	return Closing{l, l.room.newShelf(l.room.MaxBytes)}
 }
 

@@ -1,8 +1,6 @@
 package lines
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
 // kind is all that says where an amount belongs, but for its tenant.
@@ -49,61 +48,60 @@ func (k *kind) addTo(l *Line, sums *Time) {
 // dictionary numbers the kinds of a Ledger. Millions of lines mostly share a few hundred, which then stay in every core's
 // cache. It is safe for concurrent use.
 type dictionary struct {
-	kinds      ident.Table[kind]
-	dimensions ident.Table[string]
-	bytes      atomic.Int64
+	kinds        ident.Table[kind]
+	lines, names labels
+	bytes        atomic.Int64
+	pool         spread.Pool // ranks them
 
-	ranking sync.Mutex
-	ranks   []rank // of the kinds so far
+	mu     sync.Mutex
+	labels []labelsOfKind // in step with kinds, or one ahead
 }
 
-// rank is a kind's place in the order of windows, dimensions and names, and that of the first kind of its line.
-type rank struct{ own, line uint32 }
+// labelsOfKind is numbers in dictionary.lines and dictionary.names.
+type labelsOfKind struct{ line, name uint32 }
 
-// What a kind and a set of dimensions take, apart from their text.
-const kindBytes, dimensionsBytes = 96, 48
+// What a kind and a label take, apart from their text.
+const kindBytes, labelBytes = 96, 64
 
-func (d *dictionary) number(k kind) uint32 { return d.kinds.Number(k, d.own) }
+func (r *Room) newDictionary() *dictionary { return &dictionary{pool: r.Pool} }
 
-func (d *dictionary) own(k kind) kind {
-	number := d.dimensions.Number(string(k.dimensions), func(text string) string {
-		d.bytes.Add(int64(dimensionsBytes + len(text)))
-		return strings.Clone(text)
+func (d *dictionary) number(k kind) uint32 {
+	if number, ok := d.kinds.Find(k); ok {
+		return number
+	}
+	of := labelsOfKind{d.lines.Number(label{k.window, string(k.dimensions)}, d.own), d.names.Number(label{text: k.name}, d.own)}
+	return d.kinds.Number(k, func(k kind) kind {
+		d.bytes.Add(kindBytes)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.labels = append(d.labels, of)
+		return kind{k.window, k.unit, sets.Dimensions(d.lines.Value(of.line).text), d.names.Value(of.name).text}
 	})
-	d.bytes.Add(int64(kindBytes + len(k.name)))
-	return kind{k.window, k.unit, sets.Dimensions(d.dimensions.Value(number)), strings.Clone(k.name)}
 }
 
-// ranked returns the kinds so far, and their ranks.
-func (d *dictionary) ranked() ([]kind, []rank) {
-	d.ranking.Lock()
-	defer d.ranking.Unlock()
+func (d *dictionary) own(l label) label {
+	d.bytes.Add(int64(labelBytes + len(l.text)))
+	return label{l.window, strings.Clone(l.text)}
+}
+
+// ranking orders some kinds by window, dimensions and name.
+type ranking struct {
+	labels       []labelsOfKind
+	lines, names []uint32 // the ranks, by number
+}
+
+func (r *ranking) of(kind uint32) uint64 {
+	of := r.labels[kind]
+	return uint64(r.lines[of.line])*uint64(len(r.names)) + uint64(r.names[of.name])
+}
+
+func (r *ranking) shareLine(a, b uint32) bool { return r.labels[a].line == r.labels[b].line }
+
+// ranked returns the kinds so far, and their order.
+func (d *dictionary) ranked() ([]kind, ranking) {
 	kinds := d.kinds.All()
-	if len(kinds) == len(d.ranks) {
-		return kinds, d.ranks
-	}
-	order := make([]uint32, len(kinds))
-	for i := range order {
-		order[i] = uint32(i)
-	}
-	slices.SortFunc(order, func(i, j uint32) int {
-		if lines := compareLines(&kinds[i], &kinds[j]); lines != 0 {
-			return lines
-		}
-		return strings.Compare(kinds[i].name, kinds[j].name)
-	})
-	d.ranks = make([]rank, len(kinds))
-	for place, i := range order {
-		if d.ranks[i] = (rank{uint32(place), uint32(place)}); place > 0 && compareLines(&kinds[order[place-1]], &kinds[i]) == 0 {
-			d.ranks[i].line = d.ranks[order[place-1]].line
-		}
-	}
-	return kinds, d.ranks
-}
-
-func compareLines(a, b *kind) int {
-	if a.window != b.window {
-		return cmp.Compare(a.window, b.window)
-	}
-	return strings.Compare(string(a.dimensions), string(b.dimensions))
+	d.mu.Lock()
+	labels := d.labels
+	d.mu.Unlock()
+	return kinds, ranking{labels, d.lines.ranked(d.pool), d.names.ranked(d.pool)}
 }

@@ -32,7 +32,7 @@ type stripe struct {
 // NewLedger returns an empty Ledger.
 func (r *Room) NewLedger() *Ledger {
 	l := &Ledger{room: r, shelf: r.newShelf(0)}
-	l.dictionary.Store(new(dictionary))
+	l.dictionary.Store(r.newDictionary())
 	return l
 }
 
@@ -46,6 +46,9 @@ func (l *Ledger) Err() error {
 	}
 	return nil
 }
+
+// OrderAhead sorts the dimensions and names that are new since the last call, so that a close need not. It may overlap with any method.
+func (l *Ledger) OrderAhead() { l.dictionary.Load().ranked() }
 
 // add adds amounts of one stripe's tenants, whose kinds a dictionary has numbered. If large is not nil, it belongs to the first.
 func (l *Ledger) add(from *dictionary, amounts []cell, large *Time) {
@@ -70,7 +73,7 @@ func (l *Ledger) add(from *dictionary, amounts []cell, large *Time) {
 		l.spill(s)
 	}
 	s.mu.Unlock()
-	if spills && now.bytes.Load() > l.room.MaxBytes/2 && l.dictionary.CompareAndSwap(now, new(dictionary)) {
+	if spills && now.bytes.Load() > l.room.MaxBytes/2 && l.dictionary.CompareAndSwap(now, l.room.newDictionary()) {
 		l.spillAll(now)
 	}
 }

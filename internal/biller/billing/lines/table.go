@@ -2,8 +2,6 @@ package lines
 
 import (
 	"runtime"
-	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
@@ -181,7 +179,7 @@ func (t *table) drain() source {
 		var sums Time
 		for ; next < len(order); next++ {
 			c := &t.cells[order[next]]
-			if c.tenant != first.tenant || ranks[c.kind].line != ranks[first.kind].line {
+			if c.tenant != first.tenant || !ranks.shareLine(c.kind, first.kind) {
 				break
 			}
 			t.read(c, &sums)
@@ -189,47 +187,5 @@ func (t *table) drain() source {
 		}
 		e.join()
 		return true, nil
-	}
-}
-
-// inOrder returns the indices of the cells, by tenant and then by the ranks of their kinds.
-func (t *table) inOrder(ranks []rank) []int32 {
-	order, spare := make([]int32, len(t.cells)), spares.Get().(*sortRoom)
-	defer spares.Put(spare)
-	spare.numbers, spare.order = slices.Grow(spare.numbers[:0], len(order))[:len(order)], slices.Grow(spare.order[:0], len(order))[:len(order)]
-	for i := range t.cells {
-		order[i], spare.numbers[i] = int32(i), ranks[t.cells[i].kind].own
-	}
-	sortBy(spare.order, order, spare.numbers)
-	for i := range t.cells {
-		spare.numbers[i] = t.cells[i].tenant / Stripes
-	}
-	sortBy(order, spare.order, spare.numbers)
-	return order
-}
-
-type sortRoom struct {
-	order   []int32
-	numbers []uint32
-}
-
-var spares = sync.Pool{New: func() any { return new(sortRoom) }}
-
-// sortBy is a stable counting sort of indices, by the small number that each has.
-func sortBy(sorted, order []int32, numbers []uint32) {
-	if len(order) == 1 {
-		sorted[0] = order[0]
-		return
-	}
-	starts := make([]int32, slices.Max(numbers)+2)
-	for _, number := range numbers {
-		starts[number+1]++
-	}
-	for i := 1; i < len(starts); i++ {
-		starts[i] += starts[i-1]
-	}
-	for _, index := range order {
-		sorted[starts[numbers[index]]] = index
-		starts[numbers[index]]++
 	}
 }
