@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import collections
 import itertools
+import math
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell, Story
@@ -20,6 +21,11 @@ def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: fl
         -MAX_SKEW <= error < 0 and since < landed and sent < until + 0.1 and given > max(sent, since) + error + MAX_SKEW
         for (since, error), (until, _) in itertools.pairwise(story.clocks)
     )
+
+
+def may_be_of_a_slow_absence(story: Story, given: float, sent: float, landed: float) -> bool:
+    """Whether a time from over a second before an absence of the agent can have been saved in the five minutes after it."""
+    return any(given < began - 1 and began < landed and sent <= ended + 300 for began, ended in story.unwatched)
 
 
 def lacks_its_take_after_damage(cell: Cell, e: Record) -> bool:
@@ -197,6 +203,8 @@ def judge_appends(cell: Cell) -> None:
                 count["time of them with a time that only a slow clock took for the future"] += 1
             elif key(e) not in with_uptime and story.near(story.unwatched, given, given, 0):
                 count["time of them with a bare time from the agent's absence"] += 1
+            elif key(e) not in with_uptime and may_be_of_a_slow_absence(story, given, cell.sent.get(key(e), math.inf), page["t1"]):
+                count["time of them with a bare time from before that absence"] += 1
             elif "down" in e or key(e) in undated_stops and is_end_of_a_boot(cell, e["host"], given):
                 count["time of them resting on an agent's last sign of life"] += 1
             elif lacks_its_take_after_damage(cell, e):
