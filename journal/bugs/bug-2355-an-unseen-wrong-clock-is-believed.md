@@ -12,6 +12,6 @@
 
 **How it ended.** Closed as one of [the limits](../../docs/reference/limits.md#cases-that-no-evidence-decides). The journal records each absence of over `--max-skew`, and marks a bare time that falls in one. A plain event may now give an `uptime`, and then gets the right time and no mark. Once a pause is found, the whole backlog is marked, which replaces a narrower rule. The tests are `TestBug2355…`.
 
-A slow clock can also show a time from before the absence. Marking every late time for five minutes after a start would cover that, and was tried. It marked ordinary retries after every reboot, and broke five tests of hosts with right clocks, so that case stays unmarked.
+A slow clock can also show a time from before the absence. Marking every late time for five minutes after a start would cover that, and was tried. It marked ordinary retries after every reboot, and broke five tests of hosts with right clocks, so that case stayed unmarked until bug 5036.
 
 **Area.** agent

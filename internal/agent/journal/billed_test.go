@@ -139,17 +139,31 @@ func TestBug3305ASuspensionIsFreeWithNoTracker(t *testing.T) {
 }
 
 func TestBug5036ATimeThatASlowClockShowedInAnAbsenceIsMarked(t *testing.T) {
-	r := newLevelled(t, cell.HighestLevel)
-	r.save(plainEvent(event.Claim, "s", 0))
-	r.pass(10 * time.Second)
-	end := plainEvent(event.Reap, "s", 0)
-	end.Time = r.now.Wall.Add(8*time.Second - 15*time.Second) // 8 s into the absence, by a clock that is 15 s slow
-	r.beDown(10 * time.Second)
-	r.pass(0)
-	r.save(end)
-	var wrong error
-	if charged, listed := r.billOf("s"); !listed {
-		wrong = fmt.Errorf("18s are charged as %v, with no mark", charged)
+	const slow = 7 * time.Second // the end is 8 s into the absence, by a clock that is 15 s slow
+	for _, c := range []struct {
+		name          string
+		before, later time.Duration // than the absence's beginning, and than its end
+		give          func(*event.Event)
+		marks         int
+	}{
+		{name: "a bare time", before: slow, marks: 1},
+		{name: "a tracker's change", before: slow, give: func(e *event.Event) { e.Tracked, e.Change = true, "000000000001" }, marks: 1},
+		{name: "a tracker's sign", before: slow, give: func(e *event.Event) { e.Type, e.Note, e.Tracked = event.Note, event.Sign, true }},
+		{name: "a request that the agent's end cut off", before: 900 * time.Millisecond},
+		{name: "long after the absence", before: slow, later: 6 * time.Minute},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newLevelled(t, cell.HighestLevel)
+			r.save(plainEvent(event.Claim, "s", 0))
+			r.pass(10 * time.Second)
+			end := dated(plainEvent(event.Reap, "s", 0), r.now.Wall.Add(-c.before))
+			if c.give != nil {
+				c.give(&end)
+			}
+			r.beDown(10 * time.Second)
+			r.pass(c.later)
+			r.save(end)
+			r.wantGuessed(c.marks)
+		})
 	}
-	testkit.KnownBug(t, 5036, wrong)
 }

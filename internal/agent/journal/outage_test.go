@@ -368,7 +368,8 @@ func TestBug2355ATimeThatAnUnwatchedClockMayHaveGivenIsMarked(t *testing.T) {
 	}{
 		{name: "dated in the absence", away: time.Hour, slow: 10 * time.Minute, marks: 1},
 		{name: "dated in it, and sent long after", away: time.Hour, slow: 10 * time.Minute, later: time.Hour, marks: 1},
-		{name: "dated while the journal watched", away: time.Minute, slow: 10 * time.Minute},
+		{name: "dated while the journal watched", away: time.Minute, slow: 10 * time.Minute, marks: 1},
+		{name: "dated then, and sent long after", away: time.Minute, slow: 10 * time.Minute, later: time.Hour},
 		{name: "with an uptime", away: time.Hour, slow: 10 * time.Minute, uptime: true},
 		{name: "after an absence within the skew", away: 4 * time.Second, slow: 10 * time.Minute},
 		{name: "at once, by a right clock", away: time.Hour},

@@ -119,7 +119,7 @@ func (s *Clocks) mayBeOfUndatedClock(t, oldest event.Time) bool {
 // NeedsMark applies the rule to an event that an append has placed. A time that rests on an estimate is marked too.
 func (s *Clocks) NeedsMark(placed *event.Event, d *Dating, at *Reading) bool {
 	switch {
-	case d.Estimated, d.Bare && (s.isAheadOnlyOfWall(d.Given, at) || s.isOfAbsence(d, at)):
+	case d.Estimated, d.Bare && (s.isAheadOnlyOfWall(d.Given, at) || s.isOfAbsence(placed, d, at)):
 		return true
 	case !d.Bare || d.Delta == 0 && !s.SuspectsAClock():
 		return false
