@@ -2,6 +2,7 @@ package event
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 	"time"
@@ -58,7 +59,13 @@ func (t Time) Std() time.Time { return time.UnixMicro(int64(t)).UTC() }
 func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
 
 // Sub returns t-u, limited to the range of a Duration.
-func (t Time) Sub(u Time) time.Duration { return t.Std().Sub(u.Std()) }
+func (t Time) Sub(u Time) time.Duration {
+	const most = Time(math.MaxInt64 / time.Microsecond)
+	if d := t - u; t|u >= 0 && -most <= d && d <= most {
+		return time.Duration(d) * time.Microsecond
+	}
+	return t.Std().Sub(u.Std())
+}
 
 // Window returns the start of the window of the given length that holds t.
 func (t Time) Window(length time.Duration) Time { return t - t%Time(length.Microseconds()) }
