@@ -3,11 +3,11 @@ package block
 import (
 	"encoding/hex"
 	"math"
-	"runtime"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/generation"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // Memo is what Skimmers have found of the subjects of one producer's generation. With it, an event of a known subject
@@ -52,23 +52,15 @@ func (m *Memo) fit(table *generation.Table) {
 
 // numbered is what a Skimmer holds of a numbered block.
 type numbered struct {
-	table    *generation.Table // nil if the batch is of another kind
-	rows     generation.Rows
-	outline  generation.SubjectOutline
-	forms    []knownForm // by number, as far as the block has had them
-	subjects []uint16
+	table   *generation.Table // nil if the batch is of another kind
+	rows    generation.Rows
+	outline generation.SubjectOutline
 }
 
-type knownForm struct {
-	generation.FormOutline
-	hash  Hash
-	given int
-	flags uint64 // that its subjects must have, of isKnown and isUnnamed; zero until the block has had the form
-}
-
-// SkimNumbered is Skim for a numbered block. A sandbox has the same Gist.Name in both kinds of block, but not the same Gist.Form.
+// SkimNumbered is Skim for a numbered block, but leaves the Gists to FindGists. It only begins to fetch what that needs,
+// so other work should come between the two. A sandbox has the same Gist.Name in both kinds of block, but not the same Gist.Form.
 func (s *Skimmer) SkimNumbered(data []byte, table *generation.Table, memo *Memo) (*event.Columns, error) {
-	s.Gists, s.IDBytes, s.decoded, s.strings, s.table, s.forms = s.Gists[:0], 0, nil, s.strings[:0], table, s.forms[:0]
+	s.Gists, s.IDBytes, s.decoded, s.strings, s.table = s.Gists[:0], 0, nil, s.strings[:0], table
 	head, err := generation.HeadOf(data)
 	if err == nil {
 		err = table.Read(&head, &s.rows)
@@ -77,20 +69,35 @@ func (s *Skimmer) SkimNumbered(data []byte, table *generation.Table, memo *Memo)
 		return nil, err
 	}
 	memo.fit(table)
-	shapes, known, warmed := s.rows.Shapes, memo.subjects, uint64(0)
-	for i := range shapes {
-		warmed += known[shapes[i].Subject].sets
+	for i := range s.rows.Shapes {
+		prefetch.Value(&memo.subjects[s.rows.Shapes[i].Subject])
 	}
-	runtime.KeepAlive(warmed)
+	s.IDBytes = head.IDBytes
+	return &s.rows.Columns, nil
+}
+
+// FindGists follows SkimNumbered, with a memo that nothing has used since. After any other kind of batch it does nothing.
+func (s *Skimmer) FindGists(memo *Memo) {
+	if s.table == nil {
+		return
+	}
+	shapes, known := s.rows.Shapes, memo.subjects
 	gists := resize(&s.Gists, len(shapes))
 	for i := range shapes {
 		shape, g := &shapes[i], &gists[i]
-		if int(shape.Form) >= len(s.forms) || s.forms[shape.Form].flags == 0 {
-			s.learnForm(shape.Form)
+		f, k := s.table.OutlineForm(shape.Form), &known[shape.Subject]
+		flags, given := uint64(isKnown), 0
+		if f.Unnamed {
+			flags |= isUnnamed
 		}
-		f, k := &s.forms[shape.Form], &known[shape.Subject]
-		if k.sets&(isKnown|isUnnamed|isWide) != f.flags {
-			s.learnSubject(shape.Subject, k, f.flags)
+		if f.Tracked {
+			given |= hasBoot
+		}
+		if f.HasSets {
+			given |= hasMoreSizes | hasDimensions
+		}
+		if k.sets&(isKnown|isUnnamed|isWide) != flags {
+			s.learnSubject(shape.Subject, k, flags)
 		}
 		g.Name, g.Boot, g.Change, g.Down, g.Meters = k.name, f.Boot, "", f.Down, f.Meters
 		sizes := 0
@@ -101,7 +108,7 @@ func (s *Skimmer) SkimNumbered(data []byte, table *generation.Table, memo *Memo)
 		if k.sets&isWide != 0 {
 			g.amounts = s.outline.Sizes
 		}
-		g.given, g.Form = f.given|sizes&f.Sizes, f.hash
+		g.given, g.Form = given|sizes&f.Sizes, f.Hash
 		if g.Form.addNumber(uint64(g.given)); f.HasSets || k.sets&isAssumed != 0 {
 			g.Form.addNumber(k.sets)
 		}
@@ -109,26 +116,6 @@ func (s *Skimmer) SkimNumbered(data []byte, table *generation.Table, memo *Memo)
 			s.strings = hex.AppendEncode(s.strings, shape.Change[:])
 			g.Change = unsafe.String(&s.strings[at], event.ChangeBytes)
 		}
-	}
-	s.IDBytes = head.IDBytes
-	return &s.rows.Columns, nil
-}
-
-func (s *Skimmer) learnForm(number uint8) {
-	for len(s.forms) <= int(number) {
-		s.forms = append(s.forms, knownForm{})
-	}
-	f := &s.forms[number]
-	f.FormOutline, s.packed = s.table.OutlineForm(number, s.packed[:0])
-	f.hash, f.flags = hashOf(s.packed), isKnown
-	if f.Unnamed {
-		f.flags |= isUnnamed
-	}
-	if f.Tracked {
-		f.given |= hasBoot
-	}
-	if f.HasSets {
-		f.given |= hasMoreSizes | hasDimensions
 	}
 }
 
@@ -153,12 +140,16 @@ func (s *Skimmer) learnSubject(number uint16, k *knownSubject, flags uint64) {
 	}
 }
 
+// WarmPlaces prepares for Warm with the same shapes.
+func (s *Skimmer) WarmPlaces(shapes []uint16) {
+	for i := 0; i < len(shapes) && s.table != nil; i++ {
+		s.table.WarmPlace(s.rows.Shapes[shapes[i]].Subject)
+	}
+}
+
 // Warm prepares for calls of Names or Shape with some shapes.
 func (s *Skimmer) Warm(shapes []uint16) {
-	if s.table != nil {
-		for i := range resize(&s.subjects, len(shapes)) {
-			s.subjects[i] = s.rows.Shapes[shapes[i]].Subject
-		}
-		s.table.Warm(s.subjects)
+	for i := 0; i < len(shapes) && s.table != nil; i++ {
+		s.table.WarmSubject(s.rows.Shapes[shapes[i]].Subject)
 	}
 }

@@ -246,6 +246,18 @@ func (s *Skimmer) Names(shape int) (tenant, sandbox string) {
 	return s.stringOf(words[0]), s.stringOf(words[1])
 }
 
+// PackedNames is Names as event.PackID gives them. They are valid until the next call of any method.
+func (s *Skimmer) PackedNames(shape int) (tenant, sandbox []byte) {
+	if s.table != nil {
+		return s.table.PackedNameOf(s.rows.Shapes[shape].Key)
+	}
+	tenantText, sandboxText := s.Names(shape)
+	s.packed = event.PackID(s.packed[:0], tenantText)
+	middle := len(s.packed)
+	s.packed = event.PackID(s.packed, sandboxText)
+	return s.packed[:middle], s.packed[middle:]
+}
+
 // Shape returns the whole of a shape. Only its strings outlast the next call.
 func (s *Skimmer) Shape(number int) *event.Shape {
 	if s.decoded != nil {

@@ -35,6 +35,7 @@ func checkSkim(fatalf func(string, ...any), skimmer *block.Skimmer, data []byte,
 	if table != nil {
 		_ = table.ExpandBare(data, &want, nil)
 		got, err = skimmer.SkimNumbered(data, table, memo)
+		skimmer.FindGists(memo)
 	}
 	if err != nil || len(skimmer.Gists) != len(want.Shapes) {
 		fatalf("%d gists for %d shapes: %v", len(skimmer.Gists), len(want.Shapes), err)
@@ -138,7 +139,11 @@ func BenchmarkLiveBlock(b *testing.B) {
 		"view":            func(i int) error { return block.ViewBare(encoded[i], &c, &text) },
 		"skim":            func(i int) error { _, err := skimmer.Skim(encoded[i]); return err },
 		"expand numbered": func(i int) error { return tables[i].Expand(numbered[i], 1, &c) },
-		"skim numbered":   func(i int) error { _, err := skimmer.SkimNumbered(numbered[i], tables[i], &memo); return err },
+		"skim numbered": func(i int) error {
+			_, err := skimmer.SkimNumbered(numbered[i], tables[i], &memo)
+			skimmer.FindGists(&memo)
+			return err
+		},
 		"number": func(i int) error {
 			_, err := block.ViewSmall(encoded[i], &glimpse, block.MaxBytes)
 			if err == nil {

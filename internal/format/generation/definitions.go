@@ -84,20 +84,21 @@ func (s *State) define(p *preface, t *Table) error {
 	s.Mark = p.to
 	r := varint.NewReader(p.definitions)
 	for r.Len() > 0 {
+		start := len(p.definitions) - r.Len()
 		switch kind := r.Uint(); kind {
 		case defLayout:
 			l := readLayout(&r)
 			r.Check(len(s.layouts) < maxLayouts)
 			head := layoutHead{uint8(bits.OnesCount(l.builtIn) + len(l.moreSizes)), uint8(len(l.labels)), uint8(len(l.dimensions))}
-			if s.layouts = slices.Clip(append(s.layouts, head)); t != nil {
-				t.layouts = append(t.layouts, l)
+			if s.layouts = slices.Clip(append(s.layouts, head)); t != nil && !r.Bad() {
+				t.layouts = append(t.layouts, sharedLayouts.of(p.definitions[start:len(p.definitions)-r.Len()], func() layout { return l }))
 			}
 		case defForm:
 			f := readForm(&r)
 			r.Check(len(s.forms) < maxForms)
 			head := formHead{f.kind, uint8(len(f.meters)), f.parts&hasChange != 0}
-			if s.forms = slices.Clip(append(s.forms, head)); t != nil {
-				t.forms = append(t.forms, f)
+			if s.forms = slices.Clip(append(s.forms, head)); t != nil && !r.Bad() {
+				t.forms = append(t.forms, sharedForms.of(p.definitions[start:len(p.definitions)-r.Len()], f.outlined))
 			}
 		default:
 			s.defineSubject(&r, kind, t)
@@ -185,7 +186,7 @@ func (s *State) defineSubject(r *varint.Reader, kind uint64, t *Table) {
 	}
 	r.Check(uint64(s.offset(r)-place.terms) == termBytes)
 	if s.subjects++; t != nil {
-		t.subjects = append(t.subjects, place)
+		t.subjects = append(withRoom(t.subjects, 1), place)
 	}
 }
 
@@ -201,7 +202,7 @@ func (s *State) readWord(r *varint.Reader, least, most int, t *Table) (at uint32
 	at = s.offset(r)
 	if getsNumber(readText(r, least, most)) {
 		if s.words++; t != nil {
-			t.words = append(t.words, at)
+			t.words = append(withRoom(t.words, 1), at)
 		}
 	}
 	return at
@@ -258,6 +259,7 @@ func readLayout(r *varint.Reader) (l layout) {
 }
 
 type form struct {
+	outline FormOutline // only in a table
 	kind    event.Type
 	note    event.NoteKind
 	parts   uint

@@ -2,11 +2,12 @@ package generation
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"math/bits"
-	"runtime"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // An outline is what a biller needs of a subject or a form that it has met before. Making one unpacks no text.
@@ -28,7 +29,7 @@ func (t *Table) OutlineSubject(number uint16, o *SubjectOutline) {
 	place := &t.subjects[number]
 	o.Tenant, o.Sandbox = t.packedName(place)
 	r := varint.NewReader(t.text[place.terms:])
-	l := &t.layouts[r.Uint()]
+	l := t.layouts[r.Uint()]
 	o.Sizes, o.Assumed, o.Sets = [...]int64{-1, -1, -1}, false, o.Sets[:0]
 	for left := l.builtIn; left != 0; left &= left - 1 {
 		o.Sizes[bits.TrailingZeros(left)] = int64(r.Uint())
@@ -50,6 +51,8 @@ func (t *Table) OutlineSubject(number uint16, o *SubjectOutline) {
 
 // FormOutline is that of a form.
 type FormOutline struct {
+	// Hash is the same only for forms that give the same fields, and have the same meters and note. It cannot be stored.
+	Hash [2]uint64
 	// Sizes has a bit for each built-in size that an event takes from its subject.
 	Sizes                     int
 	Tracked, HasSets, Unnamed bool
@@ -58,48 +61,41 @@ type FormOutline struct {
 	Meters                    int // how many
 }
 
-// OutlineForm also appends bytes that are the same only for forms that give the same fields, and have the same meters and note.
-func (t *Table) OutlineForm(number uint8, dst []byte) (FormOutline, []byte) {
-	f := &t.forms[number]
-	dst = append(dst, byte(f.parts), byte(f.parts>>8), byte(f.note), byte(bit(f.down != event.Unset)), byte(bit(f.tracker != "")))
+// OutlineForm returns an outline that must not be changed.
+func (t *Table) OutlineForm(number uint8) *FormOutline { return &t.forms[number].outline }
+
+// outlined returns the form with its outline.
+func (f form) outlined() form {
+	text := []byte{byte(f.parts), byte(f.parts >> 8), byte(f.note), byte(bit(f.down != event.Unset)), byte(bit(f.tracker != ""))}
 	for _, name := range f.meters {
-		dst = varint.AppendSized(dst, name)
+		text = varint.AppendSized(text, name)
 	}
-	return FormOutline{
+	f.outline = FormOutline{
+		Hash:  [2]uint64{maphash.Bytes(seeds[0], text), maphash.Bytes(seeds[1], text)},
 		Sizes: int(f.parts & builtInSizes), Tracked: f.parts&isTracked != 0, HasSets: f.parts&(hasMoreSizes|hasDimensions) != 0,
 		Unnamed: f.parts&isUnnamed != 0, Boot: f.boot, Down: f.down, Meters: len(f.meters),
-	}, dst
+	}
+	return f
 }
 
-// WarmTables brings into the core's cache what reading any block needs of some tables. Some may be nil.
-func WarmTables(tables []*Table) {
-	var sum int
-	for _, t := range tables {
-		if t != nil {
-			sum += int(t.state.Bytes) + int(t.serial) + len(t.subjects) + len(t.forms)
-		}
+// The methods below prefetch. Each reads what the one before it has fetched.
+
+// WarmForms fetches what reading any block needs of the table, which may be nil.
+func (t *Table) WarmForms() {
+	if t != nil {
+		prefetch.Slice(t.state.forms)
+		prefetch.Slice(t.forms)
 	}
-	for _, t := range tables {
-		if t == nil || len(t.forms) == 0 {
-			continue
-		}
-		sum += int(t.state.forms[0].kind)
-		for i := range min(len(t.forms), 16) { // a host with more has large batches
-			sum += int(t.forms[i].parts) + len(t.forms[i].meters)
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
-// Warm brings some subjects' definitions into the core's cache. Each loop is short, so that its reads wait for memory together.
-func (t *Table) Warm(subjects []uint16) {
-	var sum uint32
-	for _, s := range subjects {
-		sum += t.subjects[s].terms
+// WarmPlace fetches where a subject's definition is.
+func (t *Table) WarmPlace(subject uint16) { prefetch.Value(&t.subjects[subject]) }
+
+// WarmSubject fetches a subject's names and the start of its terms.
+func (t *Table) WarmSubject(subject uint16) {
+	const usual = 1 + uuidBytes
+	place := &t.subjects[subject]
+	for _, at := range [...]uint32{place.sandbox, place.tenant, place.terms} {
+		prefetch.Slice(t.text[at:min(int(at)+usual, len(t.text))])
 	}
-	for _, s := range subjects {
-		place := &t.subjects[s]
-		sum += uint32(t.text[place.sandbox] + t.text[place.tenant] + t.text[place.terms])
-	}
-	runtime.KeepAlive(sum)
 }

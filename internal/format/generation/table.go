@@ -24,8 +24,8 @@ type Table struct {
 	text     []byte   // the definitions as they came
 	words    []uint32 // where each is in text
 	subjects []subject
-	layouts  []layout
-	forms    []form
+	layouts  []*layout
+	forms    []*form
 	followed atomic.Bool
 }
 
@@ -52,7 +52,7 @@ func (t *Table) Subjects() int {
 
 // Bytes is about the memory that the table takes.
 func (t *Table) Bytes() int {
-	const fixed, perList = 256, 192
+	const fixed, perList = 256, 192 // as if no other table shared those
 	return fixed + cap(t.text) + 4*cap(t.words) + int(unsafe.Sizeof(subject{}))*cap(t.subjects) + perList*(len(t.layouts)+len(t.forms))
 }
 
@@ -86,7 +86,7 @@ func (t *Table) After(block []byte) (*Table, error) {
 		return nil, ErrUndefined
 	}
 	next := t.successor(p.from == 0)
-	next.text = append(next.text, p.definitions...)
+	next.text = append(withRoom(next.text, len(p.definitions)), p.definitions...)
 	if err := next.state.define(&p, next); err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (t *Table) After(block []byte) (*Table, error) {
 func (t *Table) successor(empty bool) *Table {
 	switch {
 	case empty:
-		return &Table{serial: serials.Add(1)}
+		return t.emptyLike()
 	case t.followed.CompareAndSwap(false, true):
 		return &Table{state: t.state, serial: t.serial, text: t.text, words: t.words, subjects: t.subjects, layouts: t.layouts, forms: t.forms}
 	}
@@ -105,6 +105,23 @@ func (t *Table) successor(empty bool) *Table {
 		state: t.state, serial: serials.Add(1), text: slices.Clone(t.text), words: slices.Clone(t.words),
 		subjects: slices.Clone(t.subjects), layouts: slices.Clone(t.layouts), forms: slices.Clone(t.forms),
 	}
+}
+
+// emptyLike returns the start of another generation, with room for as much as t has. A host's next is much like its last.
+func (t *Table) emptyLike() *Table {
+	next := &Table{serial: serials.Add(1)}
+	if t != nil {
+		next.text, next.words, next.subjects = withRoom(next.text, len(t.text)), withRoom(next.words, len(t.words)), withRoom(next.subjects, len(t.subjects))
+	}
+	return next
+}
+
+// withRoom is slices.Grow, but leaves only an eighth to spare. A biller has a table for each of its hosts.
+func withRoom[T any](values []T, more int) []T {
+	if n := len(values) + more; n > cap(values) {
+		return append(slices.Grow([]T(nil), n+len(values)/8+min(len(values), 16)), values...)
+	}
+	return values
 }
 
 // AppendPreface appends a preface with the table's definitions after the first from bytes. from is zero, or the Mark.Bytes
@@ -205,8 +222,14 @@ func (t *Table) packedName(s *subject) (tenant, sandbox []byte) {
 
 // NameOf is Name for a shape, whose sandbox may be empty.
 func (t *Table) NameOf(k Key, room *[]byte) (tenant, sandbox string) {
-	if tenant, sandbox = t.Name(int(k.Subject), room); t.forms[k.Form].parts&isUnnamed != 0 {
-		sandbox = ""
+	packedTenant, packedSandbox := t.PackedNameOf(k)
+	return unpack(packedTenant, room), unpack(packedSandbox, room)
+}
+
+// PackedNameOf is NameOf for names as event.PackID gives them, which point into the table.
+func (t *Table) PackedNameOf(k Key) (tenant, sandbox []byte) {
+	if tenant, sandbox = t.packedName(&t.subjects[k.Subject]); t.forms[k.Form].parts&isUnnamed != 0 {
+		sandbox = nil
 	}
 	return tenant, sandbox
 }
@@ -224,7 +247,7 @@ func (t *Table) Names(from int) iter.Seq2[string, string] {
 // Shape makes a whole shape. Its slices are appended to the pools of c, and some of its strings to room.
 // A bare shape has no label but event.AssumedLabel.
 func (t *Table) Shape(numbered Shape, c *event.Columns, room *[]byte, bare bool) event.Shape {
-	f, place := &t.forms[numbered.Form], &t.subjects[numbered.Subject]
+	f, place := t.forms[numbered.Form], &t.subjects[numbered.Subject]
 	s := f.shape()
 	s.Tenant, s.Sandbox = t.NameOf(numbered.Key, room)
 	if start := len(*room); numbered.Change != nil {
@@ -235,7 +258,7 @@ func (t *Table) Shape(numbered Shape, c *event.Columns, room *[]byte, bare bool)
 	s.Meters = slices.Clip(c.MeterPool[len(c.MeterPool)-len(f.meters):])
 
 	r := varint.NewReader(t.text[place.terms:])
-	l := &t.layouts[r.Uint()]
+	l := t.layouts[r.Uint()]
 	start := len(c.SizePool)
 	for left := l.builtIn; left != 0; left &= left - 1 {
 		if amount := int64(r.Uint()); f.parts&left&-left != 0 {

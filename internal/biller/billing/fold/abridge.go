@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -74,7 +75,7 @@ func (w *folder) abridge(p *producer, batch *Batch, c *event.Columns) {
 	p.next = batch.FirstSeq + event.Seq(c.Len())
 	// A closed window's unresolved entries are found again, and some of them count events.
 	counted := len(c.Moves) > 0 && (len(w.closedBefore[p.cell]) > 0 || slices.ContainsFunc(c.Moves, func(m event.Move) bool { return m.Guessed }))
-	w.heads, w.whole = w.heads[:0], w.whole[:0]
+	w.heads = w.heads[:0]
 	for i, t := range c.Times {
 		ref, kind, link := c.Refs[i], c.Types[i], uint64(w.links[i].Link)
 		if !w.admit(p, batch.FirstSeq+event.Seq(i), t, w.links[i].Link) {
@@ -86,20 +87,17 @@ func (w *folder) abridge(p *producer, batch *Batch, c *event.Columns) {
 			head = 0
 		case link != 0 && !w.changes[i] && w.shapes[ref].marks == 0 && !counted:
 			head = link<<1 | repeatHead
-		default:
-			w.whole = append(w.whole, ref)
 		}
 		w.heads = append(w.heads, head)
 	}
-	w.skimmer.Warm(w.whole)
 	out, before := appendMoves(w.abridged[:0], c.Moves), event.Time(0)
 	for i, head := range w.heads {
 		out, before = binary.AppendVarint(binary.AppendUvarint(out, head), int64(c.Times[i]-before)), c.Times[i]
 		if head != 0 && head&repeatHead == 0 {
-			out = w.appendShape(out, w.skimmer.Shape(int(c.Refs[i])), c.Types[i], head>>linkShift == 0)
+			out = w.appendShape(out, c.Refs[i], c.Types[i], head>>linkShift == 0)
 		}
 	}
-	batch.Abridged, w.abridged = slices.Clone(out), out
+	batch.Abridged, w.abridged = append(w.abridgedRoom.Take(len(out))[:0], out...), out
 	if cap(out) > mostKeptText {
 		w.abridged = nil
 	}
@@ -115,27 +113,32 @@ func appendMoves(dst []byte, moves []event.Move) []byte {
 	return dst
 }
 
-func (w *folder) appendShape(dst []byte, s *event.Shape, kind event.Type, named bool) []byte {
-	if named {
-		w.text = event.PackID(w.text[:0], s.Sandbox)
-		dst = varint.AppendSized(dst, w.text)
-		w.text = event.PackID(w.text[:0], s.Tenant)
-		dst = varint.AppendSized(dst, w.text)
-	}
-	terms := s
-	if rules.IsStop(kind) || kind == event.Usage {
-		terms = &event.Shape{Tracked: s.Tracked, Boot: s.Boot}
-	}
-	w.text = appendTerms(w.text[:0], terms)
-	return appendExtras(varint.AppendSized(dst, w.text), s)
+// abridgedForm is what all shapes of one form have in an abridged batch.
+type abridgedForm struct {
+	text          []byte // the dimensions and further sizes, and then the label; nil until it is needed
+	label         int32  // where that begins
+	terms, extras byte   // but for the count of built-in sizes
 }
 
-func appendTerms(dst []byte, s *event.Shape) []byte {
-	given := bitIf(s.Tracked, termsTracked) | bitIf(s.MoreSizes != nil, termsSizes) | bitIf(s.Dimensions != nil, termsDimensions)
-	dst = append(dst, byte(given)|byte(len(s.Sizes))<<builtInShift)
-	if s.Tracked {
-		dst = varint.AppendSized(dst, s.Boot)
+func (w *folder) abridgedFormOf(shape uint16) *abridgedForm {
+	f := &w.forms.all[w.shapes[shape].form].abridged
+	if f.text != nil {
+		return f
 	}
+	s := w.skimmer.Shape(int(shape))
+	assumed := slices.IndexFunc(s.Labels, func(l event.Label) bool { return l.Name == event.AssumedLabel })
+	f.terms = byte(bitIf(s.Tracked, termsTracked) | bitIf(s.MoreSizes != nil, termsSizes) | bitIf(s.Dimensions != nil, termsDimensions))
+	given := bitIf(len(s.Meters) > 0, extraMeters) | bitIf(s.Change != "", extraChange) | bitIf(s.Down != event.Unset, extraDown) | bitIf(assumed >= 0, extraAssumed)
+	f.extras = byte(s.Note) | byte(given)
+	w.text = appendSets(w.text[:0], s)
+	if f.label = int32(len(w.text)); assumed >= 0 {
+		w.text = varint.AppendSized(w.text, s.Labels[assumed].Text)
+	}
+	f.text = append(w.forms.text.Take(len(w.text) + 1)[:0], w.text...)
+	return f
+}
+
+func appendSets(dst []byte, s *event.Shape) []byte {
 	if s.Dimensions != nil {
 		dst = append(dst, byte(len(s.Dimensions)))
 		for _, d := range s.Dimensions {
@@ -148,24 +151,42 @@ func appendTerms(dst []byte, s *event.Shape) []byte {
 			dst = binary.AppendVarint(varint.AppendSized(dst, size.Name), size.Amount)
 		}
 	}
-	for _, size := range s.Sizes {
+	return dst
+}
+
+func (w *folder) appendShape(dst []byte, shape uint16, kind event.Type, named bool) []byte {
+	if named {
+		tenant, sandbox := w.skimmer.PackedNames(int(shape))
+		dst = varint.AppendSized(varint.AppendSized(dst, sandbox), tenant)
+	}
+	g, f := &w.skimmer.Gists[shape], w.abridgedFormOf(shape)
+	w.text = f.appendTerms(w.text[:0], g, !rules.IsStop(kind) && kind != event.Usage)
+	return f.appendExtras(varint.AppendSized(dst, w.text), g)
+}
+
+// appendTerms gives only the boot, unless the terms are billed.
+func (f *abridgedForm) appendTerms(dst []byte, g *block.Gist, billed bool) []byte {
+	var room [len(builtInSizes)]event.Value
+	given, sets, sizes := f.terms&termsTracked, f.text[:0], room[:0]
+	if billed {
+		given, sets, sizes = f.terms, f.text[:f.label], g.Sizes(&room)
+	}
+	if dst = append(dst, given|byte(len(sizes))<<builtInShift); g.Tracked() {
+		dst = varint.AppendSized(dst, g.Boot)
+	}
+	dst = append(dst, sets...)
+	for _, size := range sizes {
 		dst = binary.AppendVarint(append(dst, byte(slices.Index(builtInSizes[:], size.Name))), size.Amount)
 	}
 	return dst
 }
 
-func appendExtras(dst []byte, s *event.Shape) []byte {
-	assumed := slices.IndexFunc(s.Labels, func(l event.Label) bool { return l.Name == event.AssumedLabel })
-	given := bitIf(len(s.Meters) > 0, extraMeters) | bitIf(s.Change != "", extraChange) | bitIf(s.Down != event.Unset, extraDown) | bitIf(assumed >= 0, extraAssumed)
-	dst = append(dst, byte(s.Note)|byte(given))
-	if s.Change != "" {
-		dst = varint.AppendSized(dst, s.Change)
+func (f *abridgedForm) appendExtras(dst []byte, g *block.Gist) []byte {
+	if dst = append(dst, f.extras); f.extras&extraChange != 0 {
+		dst = varint.AppendSized(dst, g.Change)
 	}
-	if s.Down != event.Unset {
-		dst = binary.AppendVarint(dst, int64(s.Down))
+	if f.extras&extraDown != 0 {
+		dst = binary.AppendVarint(dst, int64(g.Down))
 	}
-	if assumed >= 0 {
-		dst = varint.AppendSized(dst, s.Labels[assumed].Text)
-	}
-	return dst
+	return append(dst, f.text[f.label:]...)
 }

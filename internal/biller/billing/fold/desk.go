@@ -27,25 +27,14 @@ func (d *desk) keepText(text []byte) {
 	}
 }
 
-// findTracks finds each shape's track, or makes one on the desk. Each loop is short, so that its look-ups wait for memory together.
-func (w *folder) findTracks(p *producer) {
+// findTracks finds each shape's track, or makes one on the desk. homes has what the index guesses.
+func (w *folder) findTracks(p *producer, homes []int32) {
 	d, gists := &w.desk, w.skimmer.Gists
 	d.tracks, d.homes, w.tenants = slices.Grow(d.tracks[:0], len(gists)), d.homes[:0], w.tenants[:0]
 	d.index.Reset(len(gists))
 	for i := range gists {
-		p.index.Warm(gists[i].Name[0])
-	}
-	for i := range gists {
-		w.shapes[i].home = p.index.Guess(gists[i].Name[0])
-	}
-	for i := range w.shapes {
-		if home := w.shapes[i].home; home != 0 {
-			p.tracks[home-1].warm()
-		}
-	}
-	for i := range gists {
 		shape, name := &w.shapes[i], fingerprint(gists[i].Name)
-		if shape.home != 0 && p.tracks[shape.home-1].print != name {
+		if shape.home = homes[i]; shape.home != 0 && p.tracks[shape.home-1].print != name {
 			shape.home = p.index.Find(name.tag(), func(i int32) bool { return p.tracks[i].print == name }).Number
 		}
 		if shape.home == 0 {

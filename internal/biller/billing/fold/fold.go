@@ -16,7 +16,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 	"github.com/larchpoint/plimsoll/internal/biller/guard"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
-	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -40,6 +39,8 @@ type Batch struct {
 	// Abridged is set by Fold, as Folder.AbridgeFrom says. If Past is set, Fold reads the events from it instead, and Encoded only counts them.
 	Abridged []byte
 	Past     *Past
+
+	next *Batch // of its producer, during a Fold
 }
 
 // Events returns how many the batch has, in whichever form.
@@ -153,10 +154,10 @@ type producer struct {
 	trail      *trail.Trail // nil until it is needed
 	disorderly bool         // whether one of its events has been placed before an earlier one of the same sandbox
 
-	queue     []*Batch // its part of the present Fold
-	weight    int      // of those
-	isSpanned bool     // whether Folder.spanned has it
-	spans     []span   // since the last call of Spans
+	queued, lastQueued *Batch // its part of the present Fold
+	weight             int    // of those
+	isSpanned          bool   // whether Folder.spanned has it
+	spans              []span // since the last call of Spans
 }
 
 // folder is one worker's scratch space, and its share of the open slices.
@@ -168,10 +169,15 @@ type folder struct {
 	bytes        int64      // its part of the memory in use; may be negative
 	reaps, lived float64    // for slicer.note
 
+	turns [lightPerTask]turn
+	// Meters that have yet to be added to a draft's table. There are none between tasks.
+	pending    []meterSum
+	pendingFor *draft
+
 	// The batch that is being folded.
 	level   int
 	inPlace bool // whether renewPacked may take its renews
-	skimmer block.Skimmer
+	skimmer *block.Skimmer
 	due     dueColumns
 	desk    desk
 	tenants []string // of the desk's new tracks
@@ -179,15 +185,13 @@ type folder struct {
 	strides []stride // by shape; all zero between calls of extend
 	places  []event.Time
 	kinds   []uint32 // of the shapes' meters
-	amounts []meterSum
 	links   []trail.Event
 	first   event.Seq
 	changes []bool // by event: whether it is anything but a renew on the terms of its sandbox's event before
 
-	heads    []uint64 // of the abridged events
-	whole    []uint16 // the shapes of those that need one
-	abridged []byte
-	expander expander
+	heads        []uint64 // of the abridged events
+	abridged     []byte
+	abridgedRoom memory.Slab[byte]
 
 	text, record []byte
 	renewal      rules.Step // has only what a renewal's record does
@@ -230,44 +234,10 @@ func (f *Folder) producer(key producerKey) *producer {
 	return p
 }
 
-// skim gives a batch to the skimmer, and returns its events without their shapes.
-func (w *folder) skim(p *producer, batch *Batch) (c *event.Columns, err error) {
-	if batch.Past != nil {
-		c, err := w.expander.expand(batch, w.config.Grid, w.from)
-		if err == nil {
-			w.skimmer.Take(c)
-		}
-		return c, err
-	}
-	if c := batch.Columns; c != nil {
-		warm.Slice(c.Shapes)
-		warm.Slice(c.SizePool)
-		for i := range c.Shapes {
-			warm.Name(c.Shapes[i].Sandbox)
-		}
-		w.skimmer.Take(c)
-		warm.Slice(c.Refs)
-		warm.Slice(c.Types)
-		return c, nil
-	}
-	// Decoded only now, the events never leave this core's cache.
-	if e := &batch.Encoded; e.Table != nil {
-		c, err = w.skimmer.SkimNumbered(e.Block, e.Table, &p.memo)
-	} else {
-		c, err = w.skimmer.Skim(e.Block)
-	}
-	if batch.IDBytes = w.skimmer.IDBytes; err == nil && c.Len() != batch.Encoded.Events {
-		err = fmt.Errorf("it has %d events, not %d", c.Len(), batch.Encoded.Events)
-	}
-	return c, err
-}
-
-func (w *folder) fold(p *producer, batch *Batch) error {
+func (w *folder) fold(t *turn) error {
 	const eventsPerStride = 3 // with more for each shape, strides repay the unpacking
-	c, err := w.skim(p, batch)
-	if err != nil {
-		return fmt.Errorf("batch of %s at seq %d: %w", batch.Producer, batch.FirstSeq, err)
-	}
+	p, batch, c := t.producer, t.batch, t.columns
+	w.skimmer, t.columns = &t.skimmer, nil
 	if batch.Columns == nil {
 		batch.Columns = c
 		defer func() { batch.Columns = nil }()
@@ -277,7 +247,8 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	defer w.returnTracks(p)
 	batch.Highest = slices.Max(c.Times)
 	w.level, w.inPlace = batch.Level, !w.config.AllContested && c.Len() < eventsPerStride*len(w.skimmer.Gists)
-	w.resolve(p, c, batch.Highest)
+	w.resolve(c, batch.Highest)
+	w.findTracks(p, t.homes)
 	w.limitMeters()
 	w.kinds, w.first, w.changes = w.kinds[:0], batch.FirstSeq, append(w.changes[:0], make([]bool, c.Len())...)
 	began := p.latest

@@ -2,13 +2,11 @@ package fold
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
-	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
-	"github.com/larchpoint/plimsoll/internal/format/generation"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // Each producer is a lane: one worker folds all of its batches of a Fold, and shares nothing of it with another. A fleet
@@ -29,23 +27,23 @@ func (f *Folder) enqueue(batches []Batch) (producers []*producer, total int) {
 	})
 	for i, p := range owners {
 		for next := i; i%warm.Together == 0 && next < min(i+warm.Together, len(owners)); next++ {
-			if owners[next] != nil {
-				runtime.KeepAlive(owners[next].weight + 1)
-			}
+			prefetch.Value(owners[next])
 		}
 		batch := &batches[i]
 		if p == nil {
 			p = f.producer(producerKey{batch.Cell, batch.Producer})
 		}
-		if len(p.queue) == 0 {
-			producers, p.weight = append(producers, p), 0
+		if p.queued == nil {
+			producers, p.weight, p.queued = append(producers, p), 0, batch
+		} else {
+			p.lastQueued.next = batch
 		}
 		if !p.isSpanned {
 			f.spanned, p.isSpanned = append(f.spanned, p), true
 		}
 		events, shapes := batch.size()
 		weight := nanosPerEvent*events + nanosPerShape*shapes + nanosPerBatch
-		p.queue = append(p.queue, batch)
+		p.lastQueued = batch
 		p.weight += weight
 		total += weight
 		f.uncut += events
@@ -66,37 +64,6 @@ func tasksOf(producers []*producer) (tasks [][]*producer) {
 	slices.SortFunc(producers[:count], func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
 	tasks = slices.AppendSeq(tasks, slices.Chunk(producers[:count], 1))
 	return slices.AppendSeq(tasks, slices.Chunk(producers[count:], lightPerTask))
-}
-
-// foldQueues folds the batches of some producers.
-func (w *folder) foldQueues(producers []*producer) error {
-	for _, p := range producers {
-		warm.Slice(unsafe.Slice(p, 1))
-	}
-	for _, p := range producers {
-		warm.Slice(unsafe.Slice(p.queue[0], 1))
-		warm.Slice(p.spans[max(len(p.spans)-1, 0):])
-		warm.Slice(p.open[:min(len(p.open), 1)])
-	}
-	var tables [lightPerTask]*generation.Table
-	for i, p := range producers {
-		warm.Start(p.queue[0].Encoded.Block)
-		tables[i] = p.queue[0].Encoded.Table
-	}
-	generation.WarmTables(tables[:len(producers)])
-	for _, p := range producers {
-		p.trail.Warm()
-	}
-	for _, p := range producers {
-		for _, batch := range p.queue {
-			if err := w.fold(p, batch); err != nil {
-				return err
-			}
-		}
-		clear(p.queue)
-		p.queue = p.queue[:0]
-	}
-	return nil
 }
 
 // Span is consecutive events of one producer, whose times are in one window.

@@ -3,12 +3,12 @@ package fold
 import (
 	"encoding/binary"
 	"math"
-	"runtime"
 	"slices"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // meterTable is the sums of a draft's meters. It has no pointer for each, as there may be millions.
@@ -66,6 +66,14 @@ func (t *meterTable) home(s *meterSum) int {
 	return int((uint64(s.tenant)<<32|uint64(s.kind))*0x9e3779b97f4a7c15>>32) & (len(t.sums) - 1)
 }
 
+// warm prepares for adding a sum.
+func (t *meterTable) warm(s *meterSum) {
+	if len(t.sums) > 0 {
+		prefetch.Value(&t.sums[t.home(s)])
+		prefetch.Value(&t.tags[tags.Bytes*t.home(s)])
+	}
+}
+
 // find returns the place of the slot that has the same tenant and kind as s, or else the empty one where those belong.
 func (t *meterTable) find(s *meterSum) int {
 	for i := t.home(s); ; i = (i + 1) & (len(t.sums) - 1) {
@@ -95,9 +103,6 @@ func (t *meterTable) add(sums []meterSum) {
 	const numbersBytes = 8
 	for 4*(t.used+len(sums)) > 3*len(t.sums) {
 		t.grow()
-	}
-	for i := range sums {
-		runtime.KeepAlive(t.sums[t.home(&sums[i])].kind + 1)
 	}
 	for i := range sums {
 		s := &sums[i]

@@ -72,6 +72,9 @@ func (w *folder) kindsOf(d *draft, shape int, window event.Time) []uint32 {
 	if form.serial != d.meters.serial || form.window != window {
 		whole := w.skimmer.Shape(shape)
 		w.text = sets.AppendDimensions(w.text[:0], whole.Dimensions)
+		if form.kinds == nil {
+			form.kinds = w.forms.kinds.Take(len(whole.Meters))
+		}
 		form.serial, form.window, form.kinds = d.meters.serial, window, form.kinds[:0]
 		for _, name := range whole.Meters {
 			form.kinds = append(form.kinds, w.kindOf(d, Meter{Name: name, Dimensions: sets.Dimensions(ident.Borrow(w.text)), Window: window}))
@@ -81,18 +84,29 @@ func (w *folder) kindsOf(d *draft, shape int, window event.Time) []uint32 {
 }
 
 func (w *folder) addToMeter(d *draft, m Meter) {
-	w.addSums(d, []meterSum{{tenant: m.Tenant, kind: w.kindOf(d, m), sum: m.Sum, events: m.Events}})
+	w.addSum(d, meterSum{tenant: m.Tenant, kind: w.kindOf(d, m), sum: m.Sum, events: m.Events})
 }
 
-func (w *folder) addSums(d *draft, sums []meterSum) {
-	before := d.meters.bytes()
-	d.meters.add(sums)
-	w.bytes += int64(d.meters.bytes() - before)
+// addSum only fetches the sum's slot, and leaves the rest to addPendingSums.
+func (w *folder) addSum(d *draft, sum meterSum) {
+	if d != w.pendingFor || len(w.pending) == warm.Together {
+		w.addPendingSums()
+	}
+	d.meters.warm(&sum)
+	w.pendingFor, w.pending = d, append(w.pending, sum)
+}
+
+func (w *folder) addPendingSums() {
+	if d := w.pendingFor; d != nil {
+		before := d.meters.bytes()
+		d.meters.add(w.pending)
+		w.bytes += int64(d.meters.bytes() - before)
+		w.pendingFor, w.pending = nil, w.pending[:0]
+	}
 }
 
 // sumMeters adds the events' meters to d, unless it is nil. It returns the later amounts.
 func (w *folder) sumMeters(d *draft, p *producer, refs []uint16, types []event.Type, places []event.Time, amounts []int64) []int64 {
-	sums := w.amounts[:0]
 	for i := 0; i < len(refs) && len(amounts) > 0; i++ {
 		s := &w.shapes[refs[i]]
 		mine := amounts[:s.meters]
@@ -110,18 +124,10 @@ func (w *folder) sumMeters(d *draft, p *producer, refs []uint16, types []event.T
 		}
 		events := uint32(bitIf(types[i] == event.Usage, 1))
 		for j, amount := range mine {
-			sums = append(sums, meterSum{tenant: s.tenant, kind: w.kinds[int(s.firstKind)+j], sum: amount, events: events})
+			w.addSum(d, meterSum{tenant: s.tenant, kind: w.kinds[int(s.firstKind)+j], sum: amount, events: events})
 			events = 0
 		}
-		if len(sums) >= warm.Together {
-			w.addSums(d, sums)
-			sums = sums[:0]
-		}
 	}
-	if len(sums) > 0 {
-		w.addSums(d, sums)
-	}
-	w.amounts = sums
 	return amounts
 }
 
@@ -155,6 +161,7 @@ func (w *folder) limitMeters() {
 	if d == nil || int64(d.meters.bytes()+d.meters.encodedBytes()) <= limit {
 		return
 	}
+	w.addPendingSums()
 	before := d.bytes()
 	d.segments = append(d.segments, newSegment(&draft{meters: d.meters}))
 	if d.meters = d.meters.emptied(); int64(d.meters.bytes()) > limit/4*3 { // it would be full again too soon

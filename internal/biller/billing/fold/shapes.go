@@ -1,13 +1,14 @@
 package fold
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // shapeSlot is what one shape of a batch resolves to.
@@ -49,32 +50,32 @@ type form struct {
 	kinds  []uint32 // of its meters, for this window and in the table with this serial
 	window event.Time
 	serial uint64
+
+	abridged abridgedForm
 }
 
 // forms is those that a worker has met lately.
 type forms struct {
 	all   []form
 	index ident.Index // one more than a hash's place in all
+	// Forms that lie together share lines of the cache.
+	kinds memory.Slab[uint32]
+	text  memory.Slab[byte]
 }
 
-// trim forgets them all, if they are too many for a core's cache. It is called before each batch.
+// trim forgets them all, if they are too many for a core's cache. It is called between batches.
 func (f *forms) trim() {
 	const most = 4096
 	if len(f.all) > most || f.all == nil {
-		f.all = make([]form, 0, 16)
-		f.index.Reset(cap(f.all))
+		f.all = slices.Grow(f.all[:0], 16)
+		f.index.Reset(min(cap(f.all), most))
 	}
 }
 
-// warm fetches the forms that some shapes most likely have. The tracks that pass through the cache push them out.
-func (f *forms) warm(gists []block.Gist) {
-	for i := range gists {
-		f.index.Warm(uint32(gists[i].Form[0]))
-	}
-	for i := range gists {
-		if number := f.index.Guess(uint32(gists[i].Form[0])); number != 0 {
-			runtime.KeepAlive(f.all[number-1].level + int(f.all[number-1].until))
-		}
+// warm fetches the form that most likely has a hash. The tracks that pass through the cache push it out.
+func (f *forms) warm(hash *block.Hash) {
+	if number := f.index.Guess(uint32(hash[0])); number != 0 {
+		prefetch.Value(&f.all[number-1])
 	}
 }
 
@@ -93,12 +94,10 @@ func (w *folder) formOf(shape int) int32 {
 }
 
 // resolve fills a slot for each of a batch's shapes. None of its events is later than highest.
-func (w *folder) resolve(p *producer, c *event.Columns, highest event.Time) {
+func (w *folder) resolve(c *event.Columns, highest event.Time) {
 	gists, hasSets := w.skimmer.Gists, false
 	w.shapes = slices.Grow(w.shapes[:0], len(gists))[:len(gists)]
 	w.strides = slices.Grow(w.strides[:0], len(gists))[:len(gists)]
-	w.forms.trim()
-	w.forms.warm(gists)
 	var sizes [3]event.Value
 	tracked := event.Shape{Tracked: true}
 	for i := range gists {
@@ -118,7 +117,6 @@ func (w *folder) resolve(p *producer, c *event.Columns, highest event.Time) {
 	if hasSets {
 		w.resolveSets(c, highest)
 	}
-	w.findTracks(p)
 }
 
 // resolveSets adds the further sizes and dimensions to the terms of a batch's takes and renews. Those

@@ -2,7 +2,6 @@ package fold
 
 import (
 	"math/bits"
-	"runtime"
 	"slices"
 	"unsafe"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // tracking is the tracks of the sandboxes that a producer has named lately. It has no pointer for
@@ -66,7 +66,7 @@ func (k *tracking) mayHaveSteps(at int) bool {
 func (k *tracking) mayBeOpen(yield func(int) bool) {
 	for i, word := range k.open {
 		for rest := word; rest != 0; rest &= rest - 1 {
-			k.tracks[64*i+bits.TrailingZeros64(rest)].warm()
+			prefetch.Value(&k.tracks[64*i+bits.TrailingZeros64(rest)])
 		}
 		for rest := word; rest != 0; rest &= rest - 1 {
 			if !yield(64*i + bits.TrailingZeros64(rest)) {
@@ -75,8 +75,6 @@ func (k *tracking) mayBeOpen(yield func(int) bool) {
 		}
 	}
 }
-
-func (t *packedTrack) warm() { runtime.KeepAlive(t.key[0] + byte(t.bits)) }
 
 // reindex makes the index anew.
 func (k *tracking) reindex() {

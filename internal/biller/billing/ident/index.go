@@ -2,7 +2,8 @@ package ident
 
 import (
 	"math/bits"
-	"runtime"
+
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // Index numbers keys from 1 on, by open addressing. It has only a tag for each, which is 32 well mixed bits of the key.
@@ -34,7 +35,7 @@ func (x *Index) Reset(n int) {
 func (x *Index) Bytes() int { return 8 * cap(x.slots) }
 
 // Warm fetches the slot at which Find will begin.
-func (x *Index) Warm(tag uint32) { runtime.KeepAlive(x.slots[tag&uint32(len(x.slots)-1)].tag + 1) }
+func (x *Index) Warm(tag uint32) { prefetch.Value(&x.slots[tag&uint32(len(x.slots)-1)]) }
 
 // Find returns the slot that has a key, or else the empty one where it belongs. matches says whether the key is
 // the one whose number is one more than its argument.

@@ -1,5 +1,7 @@
 package memory
 
+import "unsafe"
+
 // Slab hands out parts of larger allocations, for values that become garbage together. The collector marks one
 // large object several times as fast as many small ones. The zero value is ready.
 type Slab[T any] struct {
@@ -9,7 +11,7 @@ type Slab[T any] struct {
 
 // Take returns so many zero values, with no room to append.
 func (s *Slab[T]) Take(n int) []T {
-	const most = 128
+	most := max(128, (8<<10)/int(unsafe.Sizeof(s.free[0])))
 	if len(s.free) < n {
 		s.free = make([]T, max(n, min(s.given, most)))
 	}
