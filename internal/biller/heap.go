@@ -3,6 +3,7 @@ package biller
 import (
 	"context"
 	"log/slog"
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -26,17 +27,24 @@ func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 	running.Go(func() {
 		var warnedAt time.Time
 		var collector collector
+		advised := false
 		for limit, percent := HeapLimit(memory), usual; clock.Sleep(ctx, interval); {
 			live, cost := collector.read()
-			if suits := min(usual, gcPercentAt(live, cost)); suits != percent {
+			if live >= hugeFrom && !advised {
+				advised = true
+				adviseHugePages(memory)
+			}
+			ceiling := heapLimitAt(memory, live, cost)
+			mostPercent, needed := keepUnder(ceiling, live)
+			if suits := min(usual, mostPercent, gcPercentAt(live, cost)); suits != percent {
 				percent = suits
 				debug.SetGCPercent(percent)
 			}
-			if needed := heapLimitAt(memory, live, cost); needed != limit {
+			if needed != limit {
 				limit = needed
 				debug.SetMemoryLimit(limit)
 			}
-			if used := max(limit, residentBytes()); used > memory && time.Since(warnedAt) > warnInterval {
+			if used := max(ceiling, residentBytes()); used > memory && time.Since(warnedAt) > warnInterval {
 				warnedAt = time.Now()
 				log.Warn("the biller cannot stay within --memory, and is using more; raise it", "needed_mib", used>>20+1)
 			}
@@ -67,15 +75,26 @@ func growthFor(cost time.Duration) int64 {
 	return int64(cost.Seconds() * perSecond)
 }
 
+const largeHeap = 1 << 30
+
 // heapLimitAt is HeapLimit, unless that leaves a live heap less than an eighth to grow by between collections.
 // A large heap gets up to a quarter, if its collections are costly.
 func heapLimitAt(memory, live int64, cost time.Duration) int64 {
-	const large = 1 << 30
 	growth := live / 8
-	if live >= large {
+	if live >= largeHeap {
 		growth = min(max(growth, growthFor(cost)), live/4)
 	}
 	return max(HeapLimit(memory), live+growth)
+}
+
+// keepUnder returns the highest percentage and the limit with which the runtime keeps a heap under a ceiling. At its limit the runtime
+// gives pages back and takes others all the time, which breaks up huge pages. So a large heap is paced by the percentage,
+// and its limit leaves room for the free pages between its objects.
+func keepUnder(ceiling, live int64) (percent int, limit int64) {
+	if live < largeHeap {
+		return math.MaxInt, ceiling
+	}
+	return int(100 * (ceiling/32*31 - live) / live), ceiling + ceiling/12
 }
 
 // gcPercentAt lets a large heap grow by only 768 MiB or a sixth between collections, while those cost little. The biller then
