@@ -37,3 +37,16 @@ type Passed struct {
 	Bound     event.Time `json:"bound"`
 	LandedSeq event.Seq  `json:"landed_seq"`
 }
+
+// PassedBacklog is what the connected hosts that a cell has passed have yet to land. They land it in turns, as readers give room.
+type PassedBacklog struct {
+	Events int `json:"events"`
+	// From is the lowest of those hosts' bounds, and Turn is the events of that host's next turn.
+	From event.Time `json:"from,omitzero"`
+	Turn int        `json:"turn"`
+	// Waits says that a host is waiting for room.
+	Waits bool `json:"waits"`
+	// Used is the events of the turns that have begun beyond the reader's cursor.
+	Used   int        `json:"used"`
+	Cutoff event.Time `json:"cutoff,omitzero"`
+}

@@ -479,13 +479,20 @@ paths:
     put:
       tags: [store]
       operationId: reportProgress
-      summary: For 3 s, have the backlogs of passed hosts land no faster than this registered reader takes them.
-      parameters: [{$ref: "#/components/parameters/Level"}, {$ref: "#/components/parameters/Owner"}]
+      summary: For 3 s, have the backlogs of passed hosts land only as this registered reader has room for them.
+      parameters:
+        - {$ref: "#/components/parameters/Level"}
+        - {$ref: "#/components/parameters/Owner"}
+        - {name: room, in: query, description: How many events of those backlogs may lie beyond the cursor., schema: {type: integer, minimum: 0, default: 1048576}}
       requestBody:
         content:
           application/json:
             schema: {type: object, additionalProperties: false, required: [cursor], properties: {cursor: {$ref: "#/components/schemas/Cursor"}}}
-      responses: *done
+      responses:
+        "200":
+          description: What those hosts have yet to land, as Go's cell.PassedBacklog.
+          content: {application/json: {schema: {type: object, required: [events, turn, waits, used]}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/databases:
     post:
       tags: [store]

@@ -157,13 +157,16 @@ func (c *Client) RegisterClosed(ctx context.Context, name string, cursor cell.Cu
 	return c.cell.Call(ctx, http.MethodPut, c.positionPath(name), body, nil)
 }
 
-// Progress tells the cell how far a registered reader that closes windows at the cutoff has worked through the log. The cell then lands
-// the backlogs of passed hosts no faster than the reader takes them. Repeat it every ProgressEvery while pages have a Cutoff above their Watermark.
-func (c *Client) Progress(ctx context.Context, name string, cursor cell.Cursor) error {
+// Progress tells the cell how far a registered reader that closes windows at the cutoff has taken up the log, and for how many events of
+// passed hosts' backlog it has room beyond that. Repeat it every ProgressEvery while pages have a Cutoff above their Watermark.
+// A cell of release 0.6 ignores the room, and gives the zero PassedBacklog.
+func (c *Client) Progress(ctx context.Context, name string, cursor cell.Cursor, room int) (backlog cell.PassedBacklog, err error) {
 	body := struct {
 		Cursor cell.Cursor `json:"cursor"`
 	}{cursor}
-	return c.cell.Call(ctx, http.MethodPut, strings.Replace(c.positionPath(name), "?", "/progress?", 1), body, nil)
+	path := strings.Replace(c.positionPath(name), "?", "/progress?room="+strconv.Itoa(room)+"&", 1)
+	err = c.cell.Call(ctx, http.MethodPut, path, body, &backlog)
+	return backlog, err
 }
 
 // ProgressEvery is how often to call Progress.

@@ -117,7 +117,7 @@ type source interface {
 	Unregister(ctx context.Context, name string) error
 	MarkDropped(ctx context.Context, name string) error
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
-	Progress(ctx context.Context, name string, cursor cell.Cursor) error
+	Progress(ctx context.Context, name string, cursor cell.Cursor, room int) (cell.PassedBacklog, error)
 	Names(context.Context, cell.NamesRequest) (cell.Names, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
 	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error

@@ -92,7 +92,9 @@ func (c *fakeCell) Unregister(_ context.Context, name string) error {
 	return nil
 }
 
-func (c *fakeCell) Progress(context.Context, string, cell.Cursor) error { return nil }
+func (c *fakeCell) Progress(context.Context, string, cell.Cursor, int) (cell.PassedBacklog, error) {
+	return cell.PassedBacklog{}, nil
+}
 
 func (c *fakeCell) MarkDropped(context.Context, string) error {
 	c.mu.Lock()

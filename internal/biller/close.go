@@ -124,12 +124,13 @@ func (c *closing) take(ctx context.Context, j job) error {
 		if last && c.standby == nil && !c.writer.hasWindows() && j.sealed.End > event.Time(c.published.Load()) {
 			c.writer.askAhead(c.closer.Outline(j.sealed))
 		}
+		c.pace.begin(j.sealed.End, began)
 		outcome, err = c.closer.Close(j.sealed)
-		c.pace.billed(j.sealed.LateSteps(), time.Since(began))
+		c.pace.billed(j.sealed.LateEvents(), time.Now())
 		for _, tally := range j.sealed.Tallies {
 			c.unsavedEvents += tally.Events
 		}
-		c.Log.Log(ctx, levelOfStage(last, began), "billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "took", time.Since(began))
+		c.Log.Log(ctx, levelOfStage(last, began), "billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "late_events", j.sealed.LateEvents(), "took", time.Since(began))
 	case j.part != nil:
 		outcome, err = c.closer.ClosePart(j.part)
 		c.hasPart.Store(false)

@@ -35,6 +35,7 @@ func BenchmarkReturn(b *testing.B) {
 		b.Run(window.String(), func(b *testing.B) {
 			end := billingtest.Start.Add(7 * time.Hour)
 			c := &returnCell{fakeCell: fakeCell{id: 'a', window: window, memory: witnessing()}, back: end.Add(-*returnLead), began: time.Now(), ready: make(chan struct{})}
+			c.tether = flow.NewTether(clock.Now{})
 			config := Config{DB: filepath.Join(b.TempDir(), "bills.db"), ScratchDir: b.TempDir(), AtCutoff: true}
 			if testing.Verbose() {
 				config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -79,6 +80,7 @@ type returnCell struct {
 	tethering sync.Mutex
 	tether    flow.Tether
 	events    int
+	backlog   cell.PassedBacklog
 
 	page        reader.Page // the last
 	sealed, cut event.Time
@@ -93,22 +95,25 @@ func (c *returnCell) landed() int {
 	return c.events
 }
 
-func (c *returnCell) Progress(_ context.Context, name string, cursor cell.Cursor) error {
+func (c *returnCell) Progress(_ context.Context, name string, cursor cell.Cursor, room int) (cell.PassedBacklog, error) {
 	c.tethering.Lock()
 	defer c.tethering.Unlock()
-	c.tether.Read(name, cursor.Index, clock.Now{Boot: time.Since(c.began)})
-	return nil
+	now, backlog := clock.Now{Boot: time.Since(c.began)}, c.backlog
+	backlog.Waits = backlog.Events > 0 && c.tether.Taut(now)
+	backlog.Used = c.tether.Read(name, cursor.Index, room, now)
+	return backlog, nil
 }
 
-// admits reports whether so many events of backlog may land next.
-func (c *returnCell) admits(events int) bool {
+// admits reports whether a host may land so many events next, as a turn. The hosts have landed their backlogs up to a time.
+func (c *returnCell) admits(events int, from event.Time) bool {
 	c.tethering.Lock()
 	defer c.tethering.Unlock()
-	now := clock.Now{Boot: time.Since(c.began)}
+	now, left := clock.Now{Boot: time.Since(c.began)}, int(c.back.Sub(from).Seconds())**returnRate**returningHosts
+	c.backlog = cell.PassedBacklog{Events: left, From: from, Turn: events, Cutoff: c.page.Cutoff}
 	if c.tether.Taut(now) {
 		return false
 	}
-	c.tether.Proposed(c.page.Cursor.Index, events, now)
+	c.tether.Land(new(flow.Turn), flow.Remainder{Events: events}, events, c.page.Cursor.Index, now)
 	c.events += events
 	return true
 }
@@ -136,7 +141,7 @@ func (c *returnCell) each(ctx context.Context, _ reader.StreamOptions, visit fun
 			err = visit(c.land(nil, now, now))
 		case now.Sub(c.page.Cutoff) >= beat:
 			err = visit(c.land(nil, from, now))
-		case !isBack && c.admits(perBatch):
+		case !isBack && c.admits(perBatch, from):
 			batch := backlogOf(host, round*perBatch, perBatch, left)
 			batch.Cutoff, batches = c.page.Cutoff, batches+1
 			err = visit(c.land([]reader.Batch{batch}, from, c.page.Cutoff))

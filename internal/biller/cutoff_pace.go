@@ -1,90 +1,167 @@
 package biller
 
 import (
+	"cmp"
 	"context"
-	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
 // Whatever lands before a window's cut must be billed before its close, and a cell can land a passed host's backlog many
-// times as fast as that is billed. So the leading biller tells each cell how far it has come, and the cell lands only a little
-// beyond that. Folding is the cheap part. The biller therefore lets those positions advance only as fast as it bills.
+// times as fast as that is billed. So the cells together get room for one helping: about what the biller reads, or bills, in a
+// second. That room is free again as the closing stage takes the helping up. So one helping lands while the last is billed,
+// and a close finds at most two before it.
 //
-// The cost of billing goes by steps, and not by events: see fold.Delay. None of this changes how a log is billed.
+// The cells share the helping by the sizes of their backlogs. All passed hosts then come through the same missed windows at
+// about the same time, and each of those windows is adjusted in few commits. None of this changes how a log is billed.
 
 const (
-	// backlogShare is how much of the closing stage's time a backlog may bring it to.
-	backlogShare = 0.75
-	// firstStepRate is the steps that a core is taken to bill in a second, until that has been measured.
-	firstStepRate = 30_000
-	// leastStepRate lets a backlog land even if the biller has no time to spare.
-	leastStepRate = 20_000
+	helpingTime = time.Second
+	// leastHelping is for each core. It takes that under helpingTime even if each event is a step of its own.
+	leastHelping = 100_000
+	// A measure is forgotten after forgetAfter, as the next return may cost far more for each event.
+	forgetAfter = time.Minute
+	// A cell counts as waiting for waitLasts after it has said so, since it does not wait while it lands its share.
+	waitLasts = 2 * helpingTime
+	// A closing stage that leaves a helping waiting for stuckAfter has no close to protect, and must not hold the watermark back.
+	stuckAfter = 2 * time.Minute
 )
 
-// backlogPace is the rate at which late steps may be read. It is safe for concurrent use.
+// backlogPace shares out the helpings. It is safe for concurrent use.
 type backlogPace struct {
-	mu sync.Mutex
-	// The slices with late steps had so many, and took so long. Each counts for less as later ones follow.
-	steps, seconds float64
+	least int // events in a helping
 
-	billedSteps atomic.Int64
-	allowed     atomic.Pointer[[]core.Position] // by slot
+	mu sync.Mutex
+	// The slices with late events had so many, and took so long. Each counts for less as later ones follow.
+	events, seconds float64
+	measuredAt      time.Time
+	unread          time.Duration // the most that folding has trailed the cells, since then
+
+	begun   event.Time // the end of the last slice that the closing stage has taken up
+	begunAt time.Time
+	cells   []pacedCell // by slot
 }
 
-// billed takes in a slice.
-func (p *backlogPace) billed(steps int64, took time.Duration) {
-	const remembered = 2.0 // seconds of billing
-	if steps == 0 {
+func newBacklogPace(cells, cores int) *backlogPace {
+	return &backlogPace{least: leastHelping * cores, cells: make([]pacedCell, cells)}
+}
+
+// pacedCell is a cell's last answer.
+type pacedCell struct {
+	cell.PassedBacklog
+	waitedAt time.Time
+}
+
+func (c *pacedCell) waits(now time.Time) bool { return now.Sub(c.waitedAt) < waitLasts }
+
+// begin notes that the closing stage takes up a slice.
+func (p *backlogPace) begin(end event.Time, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.begun, p.begunAt = end, now
+}
+
+// billed notes that the slice is billed. Its other events count toward its time, so a busy biller takes smaller helpings.
+func (p *backlogPace) billed(lateEvents uint64, now time.Time) {
+	const remembered = 2.0 // seconds
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	took := max(now.Sub(p.begunAt), p.unread).Seconds()
+	if p.unread = 0; lateEvents == 0 {
 		return
 	}
-	p.billedSteps.Add(steps)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	kept := remembered / (remembered + took.Seconds())
-	p.steps, p.seconds = kept*p.steps+float64(steps), kept*p.seconds+took.Seconds()
-}
-
-// rate returns steps a second. The slices' other events count toward their time, so a busy biller takes less backlog.
-func (p *backlogPace) rate() float64 {
-	const leastMeasured = 0.2 // seconds
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.seconds < leastMeasured {
-		return float64(firstStepRate * runtime.GOMAXPROCS(0))
+	kept := remembered / (remembered + took)
+	if now.Sub(p.measuredAt) > forgetAfter {
+		kept = 0
 	}
-	return max(backlogShare*p.steps/p.seconds, leastStepRate)
+	p.events, p.seconds, p.measuredAt = kept*p.events+float64(lateEvents), kept*p.seconds+took, now
 }
 
-// allowance lets positions through as the rate pays for the late steps before them.
-type allowance struct {
-	waiting [][]core.Position // oldest first
-	paid    float64           // of all the late steps so far
+// helping returns its events. It is called under the lock.
+func (p *backlogPace) helping(now time.Time) int {
+	const leastMeasured = 0.1 // seconds
+	if now.Sub(p.measuredAt) > forgetAfter {
+		return p.least
+	}
+	return max(int(p.events/max(p.seconds, leastMeasured)*helpingTime.Seconds()), p.least)
 }
 
-// next takes how far the cells have now been folded, and pays for some more steps. It returns the latest positions that are
-// paid for, or nil if there are no new ones. What is not needed cannot be saved up.
-func (a *allowance) next(folded []core.Position, steps float64) (allowed []core.Position) {
-	stepsBefore := func(positions []core.Position) (sum float64) {
-		for _, at := range positions {
-			sum += float64(at.LateSteps)
+// enoughToCut is for core.Intake.LateEnough. While a cell waits, nothing is gained by waiting for more.
+func (p *backlogPace) enoughToCut(now time.Time) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.cells {
+		if c.waits(now) {
+			return 1
 		}
-		return sum
 	}
-	a.waiting, a.paid = append(a.waiting, folded), min(a.paid+steps, stepsBefore(folded))
-	for len(a.waiting) > 0 && stepsBefore(a.waiting[0]) <= a.paid {
-		allowed, a.waiting = a.waiting[0], a.waiting[1:]
-	}
-	return allowed
+	return uint64(p.helping(now) / 2)
 }
 
-// paceBacklogs tells the cells how far the biller has come, while it leads and they have passed hosts.
+// heard takes a cell's answer, and how far the cell has been folded.
+func (p *backlogPace) heard(slot int, backlog cell.PassedBacklog, folded event.Time, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := &p.cells[slot]
+	c.PassedBacklog = backlog
+	if backlog.Waits || backlog.Cutoff == event.Unset { // a cell of release 0.6 does not say
+		c.waitedAt = now
+	}
+	if backlog.Used > 0 {
+		p.unread = max(p.unread, backlog.Cutoff.Sub(folded))
+	}
+}
+
+// roomOf returns a cell's share of the helping, or 0 if that is used or promised. A cell that has any room lands a whole turn.
+// So a helping may not reach every cell, and goes first to those whose hosts are furthest behind.
+func (p *backlogPace) roomOf(slot int, now time.Time) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	helping, own := p.helping(now), &p.cells[slot]
+	if own.Events == 0 {
+		return 0
+	}
+	if !own.waits(now) { // its hosts send no faster than they land, so no share is kept for it
+		return helping / len(p.cells)
+	}
+	var waiting []*pacedCell
+	free, events := helping, 0
+	for i := range p.cells {
+		if c := &p.cells[i]; c.waits(now) && c.Events > 0 {
+			waiting, free, events = append(waiting, c), free-c.Used, events+c.Events
+		}
+	}
+	shareOf := func(c *pacedCell) int { return max(int(float64(helping)*float64(c.Events)/float64(events)), 1) }
+	slices.SortStableFunc(waiting, func(a, b *pacedCell) int { return cmp.Compare(a.From, b.From) })
+	for _, c := range waiting[:slices.Index(waiting, own)] {
+		if share := shareOf(c); c.Used < share {
+			free -= max(share-c.Used, c.Turn)
+		}
+	}
+	if free <= 0 || own.Used >= shareOf(own) {
+		return 0
+	}
+	return min(shareOf(own), own.Used+free)
+}
+
+// takenUp drops the positions that the closing stage has come to, but for the last.
+func (p *backlogPace) takenUp(folded []core.Position) []core.Position {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(folded) > 1 && folded[1].LateDue < p.begun {
+		folded = folded[1:]
+	}
+	return folded
+}
+
+// paceBacklogs gives room to the cells that have passed hosts.
 func (p *pass) paceBacklogs(ctx context.Context, w *writer, intake *core.Intake) {
 	if len(p.pin.CloseAt) == 0 {
 		return
@@ -92,33 +169,34 @@ func (p *pass) paceBacklogs(ctx context.Context, w *writer, intake *core.Intake)
 	var telling sync.WaitGroup
 	defer telling.Wait()
 	for slot := range p.sources {
-		telling.Go(func() { p.tellProgress(ctx, w, slot) })
-	}
-	var a allowance
-	for last := time.Now(); clock.Sleep(ctx, reader.ProgressEvery/2); last = time.Now() {
-		folded, steps := make([]core.Position, len(p.sources)), p.pace.rate()*time.Since(last).Seconds()
-		for slot := range folded {
-			folded[slot] = intake.PositionOf(slot)
-		}
-		if p.unclosed.Load() > 2 { // the rate was too high, or the biller is behind for another reason
-			steps = min(steps, leastStepRate*time.Since(last).Seconds())
-		}
-		a.paid = max(a.paid, float64(p.pace.billedSteps.Load())) // as after a restart, which bills what has landed at full speed
-		if allowed := a.next(folded, steps); allowed != nil {
-			p.pace.allowed.Store(&allowed)
-		}
-		if p.gain.tick(time.Since(last), len(a.waiting) > 0) {
-			p.Log.Warn("passed hosts are not catching up while closes go first, so their backlogs now land at full speed; windows may close late meanwhile")
-		}
+		telling.Go(func() { p.tellProgress(ctx, w, intake, slot) })
 	}
 }
 
-func (p *pass) tellProgress(ctx context.Context, w *writer, slot int) {
-	for clock.Sleep(ctx, reader.ProgressEvery) {
-		if allowed := p.pace.allowed.Load(); allowed != nil && (*allowed)[slot].Passing && w.lastLead.Load() != nil && !p.gain.unpaced.Load() {
-			asking, cancel := context.WithTimeout(ctx, cellPatience)
-			_ = p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), (*allowed)[slot].Cursor) // without it, a backlog only lands faster
-			cancel()
+// tellProgress speaks for the leader. A standby begins once that is silent, so that the cell's pacing lasts through a takeover.
+func (p *pass) tellProgress(ctx context.Context, w *writer, intake *core.Intake, slot int) {
+	const mostPositions = 256
+	var folded []core.Position // the first has been taken up
+	for movedAt := time.Now(); clock.Sleep(ctx, reader.ProgressEvery); {
+		at := intake.PositionOf(slot)
+		if at.Cursor == (cell.Cursor{}) {
+			continue
+		}
+		folded = append(folded[:min(len(folded), mostPositions)], at)
+		if rest := p.pace.takenUp(folded); len(rest) < len(folded) {
+			folded, movedAt = rest, time.Now()
+		}
+		if !at.Passing || w.lastLead.Load() == nil && !p.vigil.View().Silent || time.Since(movedAt) > stuckAfter {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, cellPatience)
+		backlog, err := p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), folded[0].Cursor, p.pace.roomOf(slot, time.Now()))
+		cancel()
+		if err != nil { // a backlog then only lands faster
+			continue
+		}
+		if p.pace.heard(slot, backlog, intake.PositionOf(slot).Low, time.Now()); backlog.Used == 0 || !backlog.Waits {
+			movedAt = time.Now()
 		}
 	}
 }

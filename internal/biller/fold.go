@@ -137,10 +137,7 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 	if slices.Max(weights) <= s.queuedEvents()/8 {
 		s.drainedAt = time.Now()
 	}
-	s.LateStepRate, s.AbridgeFrom = s.pace.rate(), s.recorder.From()
-	if s.gain.unpaced.Load() {
-		s.LateStepRate = 0 // so that no slice is cut short for them
-	}
+	s.LateEnough, s.AbridgeFrom = s.pace.enoughToCut(time.Now()), s.recorder.From()
 	err = s.Take(pages)
 	backlogged = s.returning(pages) || backlogged
 	for i := range pages {

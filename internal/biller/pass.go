@@ -40,8 +40,7 @@ type pass struct {
 	encoder  transcript.Encoder   // for the tails
 	copier   copier
 	jobs     chan job // from folding to closing
-	pace     backlogPace
-	gain     backlogGain
+	pace     *backlogPace
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
@@ -89,6 +88,7 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 		return errRepinned
 	}
 	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	p.pace = newBacklogPace(len(b.sources), runtime.GOMAXPROCS(0))
 	leave, err := p.joinRoster(ctx, session)
 	if err != nil {
 		return err
@@ -294,7 +294,6 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })
 		},
 		OnFolded: func(batches []billing.Batch) {
-			p.gain.folded(batches)
 			p.copier.then(func() {
 				w.recorder.Add(batches)
 				p.addToTails(batches)

@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
@@ -89,8 +91,14 @@ func (s *server) readerProgress(w http.ResponseWriter, r *http.Request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	return onLoop(r.Context(), s, func(now clock.Now) (any, error) {
-		return nil, s.core.Progress(intake.Registration{Name: name, Owner: owner, Cursor: at}, now)
+	room := flow.UsualRoom
+	if query := r.URL.Query(); query.Has("room") {
+		if room, err = strconv.Atoi(query.Get("room")); err != nil || room < 0 {
+			return nil, cell.Errorf(cell.Invalid, "room %.300q must be a number of events", query.Get("room"))
+		}
+	}
+	return onLoop(r.Context(), s, func(now clock.Now) (cell.PassedBacklog, error) {
+		return s.core.Progress(intake.Registration{Name: name, Owner: owner, Cursor: at}, room, now)
 	})
 }
 

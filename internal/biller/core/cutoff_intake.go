@@ -18,11 +18,11 @@ import (
 
 // cutoffFeed is what a feed has for windows that close at the cutoff.
 type cutoffFeed struct {
-	cutoff    event.Time
-	low       event.Time // no event that has yet to be read is due before this
-	cuts      map[event.Time]cell.Cut
-	late      map[event.Time]fold.Delay // that no slice has taken yet, by when they are due
-	lateSteps int64                     // as in Position
+	cutoff  event.Time
+	low     event.Time // no event that has yet to be read is due before this
+	cuts    map[event.Time]cell.Cut
+	late    map[event.Time]Late // that no slice has taken yet, by when they are due
+	lateDue event.Time          // as in Position
 	// proven is how far the sealed slices have all the cell's events. It is the start of a window, or Unset in a new database.
 	proven event.Time
 	// provenAtLoad is where the windows begin that are checked as they are proven, and not compared with the database.
@@ -39,9 +39,8 @@ type Record struct {
 
 // cutSlice is what the cutoff adds to a sealedCell.
 type cutSlice struct {
-	late      Late // the events that are due in the slice, and have earlier times
-	lateSteps int64
-	proven    event.Time // as in cutoffFeed, with this slice
+	late   Late       // the events that are due in the slice, and have earlier times
+	proven event.Time // as in cutoffFeed, with this slice
 	// earlier has the manifests of the earlier windows that the slice proves. If it ends no window, it has those of the
 	// unproven windows instead, as far as they have been read.
 	earlier []cell.Manifest
@@ -53,7 +52,7 @@ type cutSlice struct {
 
 // loadCutoff readies a feed for the saved state.
 func (in *Intake) loadCutoff(f *feed) {
-	f.cuts, f.late, f.low = map[event.Time]cell.Cut{}, map[event.Time]fold.Delay{}, f.watermark
+	f.cuts, f.late, f.low = map[event.Time]cell.Cut{}, map[event.Time]Late{}, f.watermark
 	if c := in.saved.Checkpoint; c != nil {
 		f.proven, f.checkedLife = c.AsOf.Window(in.config.Window), c.Lives[f.slot]
 		if unproven, ok := c.Unproven[f.slot]; ok && !f.ended {
@@ -135,29 +134,39 @@ func (in *Intake) noteLate(batches []billing.Batch) {
 			if f := in.feeds[batches[i].Cell]; delay.Due >= in.next {
 				late := f.late[delay.Due]
 				late.Add(delay.Late)
-				late.Steps += delay.Steps
-				f.late[delay.Due], f.lateSteps, in.uncutSteps = late, f.lateSteps+delay.Steps, in.uncutSteps+delay.Steps
+				f.late[delay.Due], f.lateDue = late, max(f.lateDue, delay.Due)
 			}
 		}
 	}
 }
 
-// cutForLate ends a slice once its late steps take a while to bill, and sooner near the window's end. So they are billed as they land.
+// cutForLate ends the latest grain once it has enough late events, so that they are billed as they land. It leaves time
+// for the rest of the turns that have begun, since a sandbox's late events cost least in one slice.
 func (in *Intake) cutForLate() {
-	const shortest, longest = 400 * time.Millisecond, 2 * time.Second
-	left := in.now.Window(in.config.Window).Add(in.config.Window).Sub(in.now)
-	enough := in.LateStepRate * min(max(left/4, shortest), longest).Seconds()
-	if in.LateStepRate > 0 && float64(in.uncutSteps) >= enough && in.CutNow(in.now) {
-		in.uncutSteps = 0
+	const shortest = 400 * time.Millisecond
+	start, _ := in.GrainAt(in.now + 1)
+	first, events := event.MaxTime, uint64(0)
+	for _, f := range in.feeds {
+		if f.lateDue < start {
+			continue
+		}
+		for due, late := range f.late {
+			if due >= start {
+				first, events = min(first, due), events+late.Folded.Events
+			}
+		}
+	}
+	if in.LateEnough > 0 && events >= in.LateEnough && in.now >= first.Add(shortest) {
+		in.CutNow(in.now)
 	}
 }
 
-// LateSteps is about how many the slice has. See fold.Delay.
-func (s *Sealed) LateSteps() (steps int64) {
+// LateEvents is how many the slice has.
+func (s *Sealed) LateEvents() (events uint64) {
 	for i := range s.cells {
-		steps += s.cells[i].lateSteps
+		events += s.cells[i].late.Folded.Events
 	}
-	return steps
+	return events
 }
 
 // sealCutoff gives a cell's part of a slice its cutSlice. If the slice ends a window that is cut short of complete,
@@ -165,8 +174,7 @@ func (s *Sealed) LateSteps() (steps int64) {
 func (in *Intake) sealCutoff(f *feed, slice *fold.Slice, c *sealedCell) {
 	for due, late := range f.late {
 		if due < slice.End {
-			c.late.Add(late.Late)
-			c.lateSteps += late.Steps
+			c.late.Add(late)
 			delete(f.late, due)
 		}
 	}

@@ -80,7 +80,7 @@ func (x *cutTrial) pagesFrom(slot int, since event.Time) []reader.Page {
 func (x *cutTrial) run(kill float64) (*memdb.Biller, error) {
 	b := testkit.Must(x.db.Start(x.config))
 	x.Cleanup(b.Discard)
-	b.LateStepRate = float64(x.r.IntN(3))
+	b.LateEnough = uint64(x.r.IntN(3))
 	var left [][]reader.Page
 	for slot := range x.cut {
 		left = append(left, x.pagesFrom(slot, b.Book().AsOf))

@@ -19,9 +19,8 @@ type Intake struct {
 	*fold.Folder
 	// Behind may be set by the driver, while it catches up with the cells. It changes no bill.
 	Behind bool
-	// LateStepRate may be set likewise, to how many late steps are billed in a second.
-	LateStepRate float64
-	uncutSteps   int64 // since the last cut that was made for them
+	// LateEnough may be set likewise, to how many late events are worth a slice of their own. With 0, no number is.
+	LateEnough uint64
 
 	config    Config
 	saved     Saved

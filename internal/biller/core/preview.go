@@ -63,16 +63,17 @@ func (in *Intake) Preview(q billing.Question) (billing.Answer, error) {
 type Position struct {
 	Cursor cell.Cursor
 	Shown  event.Time // about the highest time in those pages, but no later than their folding
+	Low    event.Time // as in Intake.LowOf
 	// Passing says that the cell has passed hosts, and that windows close without them.
 	Passing bool
-	// LateSteps counts those that have been folded. See fold.Delay.
-	LateSteps int64
+	// LateDue is when the last late event in those pages is due, or Unset.
+	LateDue event.Time
 }
 
 // positionOf is for a cell whose pages have just been folded. An event may be dated up to --max-skew ahead, which does not show
 // that the cell has been read until then.
 func (in *Intake) positionOf(f *feed) *Position {
-	at := &Position{f.cursor, max(f.shown, f.low), f.low > f.watermark, f.lateSteps}
+	at := &Position{f.cursor, max(f.shown, f.low), f.low, f.low > f.watermark, f.lateDue}
 	if in.config.Now != nil {
 		at.Shown = min(at.Shown, in.config.Now())
 	}

@@ -31,6 +31,8 @@ type Account[S any] struct {
 	listed bool
 	// passed is true while windows are being billed without the producer.
 	passed bool
+	// Turn matters only while the account yields.
+	Turn   Turn
 	closed bool
 }
 
@@ -91,7 +93,8 @@ func (a *Account[S]) charge(now clock.Now) int64 {
 func (a *Account[S]) small() bool { return a.reported <= leastShare && a.queued <= leastShare }
 
 // compare puts the oldest bound first, except that small backlogs go before the rest. A live host that has
-// stalled for a few seconds would otherwise wait for the whole return of many hosts. Those that yield go last.
+// stalled for a few seconds would otherwise wait for the whole return of many hosts. Those that yield go last,
+// and among them those that have begun a turn go first.
 func (a *Account[S]) compare(b *Account[S]) int {
 	return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.producer.Bound, b.producer.Bound))
 }
@@ -100,8 +103,10 @@ func (a *Account[S]) rank() int {
 	switch {
 	case a.small():
 		return 0
-	case a.passed:
+	case a.passed && a.Turn.Lasts():
 		return 2
+	case a.passed:
+		return 3
 	}
 	return 1
 }

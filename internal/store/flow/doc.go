@@ -1,12 +1,13 @@
 // Package flow decides which hosts may send to the leader, how much, and when.
 //
-// It has five parts, which the leader drives:
+// It has six parts, which the leader drives:
 //
 //	Schedule   for the whole cell: the pace of live messages, the rest of idle hosts, and the leader's tick
 //	Pulse      for one session: when its next heartbeat is due, and when it counts as silent
 //	Alarms     which sessions have such a deadline now
 //	Burst      how long the leader gathers live batches for one entry
 //	Backlog    credit for backlog, the order and rate in which it enters the log, and its copies to followers
+//	Tether     how much backlog of passed hosts may wait for a biller
 //
 // Nothing here can make a result wrong: every decision only makes something happen sooner or later. The invariants are:
 //

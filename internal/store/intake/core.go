@@ -286,7 +286,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot, heardOwners: map[string]bool{},
-		salvager: recovery.NewSalvager(leaderSessions{c}), drops: newDropper(c.applied, now),
+		salvager: recovery.NewSalvager(leaderSessions{c}), drops: newDropper(c.applied, now), cutter: cutter{tether: flow.NewTether(now)},
 		schedule: flow.NewSchedule(c.crowd(), now), alarms: flow.NewAlarms[*Session](now.Boot), absent: allAbsent(c.applied),
 		backlog: flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),
 	}

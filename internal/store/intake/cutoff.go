@@ -74,10 +74,7 @@ func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 		return event.Unset
 	}
 	t.cutter.chosenAt = now.Boot
-	billed := t.head.BilledAtCutoff()
-	for s := range t.backlog.Sessions {
-		s.account.SetPassed(billed && s.head.Bound < from)
-	}
+	c.reviewPassed(now)
 	if limit <= from || t.cellClock.Sub(t.head.Watermark()) < passAfter {
 		return event.Unset
 	}
@@ -177,23 +174,4 @@ func (c *Core) isGone(p *ledger.Producer, now clock.Now) bool {
 		return now.Boot >= max(from+searchTime+passAfter, t.searchEnds(from))
 	}
 	return now.Boot >= quietFrom+passAfter
-}
-
-// Progress takes the word of a registered reader that it has worked through the log up to r.Cursor. The word lasts a few seconds.
-func (c *Core) Progress(r Registration, now clock.Now) error {
-	t := c.term
-	if t == nil {
-		return errNotLeader
-	}
-	name, _ := r.listedAs(t.head)
-	if t.head.Reader(name) == nil {
-		return cell.Errorf(cell.NotFound, "the reader %s is not registered", name)
-	}
-	t.cutter.tether.Read(name, r.Cursor.Index, now)
-	return nil
-}
-
-// awaitsBiller reports whether the backlog of s would only keep a biller from the next cut.
-func (c *Core) awaitsBiller(s *Session, now clock.Now) bool {
-	return s.account.Yields() && c.term.cutter.tether.Taut(now)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -251,7 +252,7 @@ func TestAPassedHostsBacklogWaitsForTheBillerAndOtherBacklogsDoNot(t *testing.T)
 	here, away, left := hosts[0], hosts[1], r.now.Wall
 	r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
 	biller := Registration{Name: "tally"}
-	if err := r.leader.Progress(biller, r.now); cell.CodeOf(err) != cell.NotFound {
+	if _, err := r.leader.Progress(biller, flow.UsualRoom, r.now); cell.CodeOf(err) != cell.NotFound {
 		t.Fatalf("a reader that is not registered got %v", err)
 	}
 	r.check(r.ask(func(done func(error), now clock.Now) {
@@ -263,7 +264,7 @@ func TestAPassedHostsBacklogWaitsForTheBillerAndOtherBacklogsDoNot(t *testing.T)
 	r.keepUp(200*time.Millisecond, here)
 
 	biller.Cursor.Index = r.index + 1
-	r.check(r.leader.Progress(biller, r.now))
+	testkit.Must(r.leader.Progress(biller, flow.UsualRoom, r.now))
 	const batches, each = 20, 1 << 16
 	for range batches {
 		away.sendBacklog(1<<30, left, slices.Repeat([]event.Time{left}, each)...)
@@ -275,9 +276,39 @@ func TestAPassedHostsBacklogWaitsForTheBillerAndOtherBacklogsDoNot(t *testing.T)
 	here.wantLanded(1)
 
 	biller.Cursor.Index = r.index + 1
-	r.check(r.leader.Progress(biller, r.now))
+	testkit.Must(r.leader.Progress(biller, flow.UsualRoom, r.now))
 	r.keepUp(100*time.Millisecond, here)
 	away.wantLanded(batches * each)
+}
+
+// A session must not land a moment's worth at the cell's full speed before it is found to be passed, nor under a new leader.
+func TestBug5620APassedHostsBacklogWaitsFromItsFirstBatch(t *testing.T) {
+	for name, newLeader := range map[string]bool{"told": false, "new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			r, hosts := newCutoffRig(t, 2)
+			here, away, left := hosts[0], hosts[1], r.now.Wall
+			r.billerAt(1)
+			r.keepUp(5*time.Second, here)
+			biller := Registration{Name: "tally", Owner: "db", Cursor: cell.Cursor{Index: r.index + 1}}
+			testkit.Must(r.leader.Progress(biller, 0, r.now))
+			if newLeader {
+				r.failOver()
+				here = r.connect(here.again())
+			}
+			away = r.connect(away.again())
+			away.sendBacklog(1<<30, left, left)
+			r.keepUp(time.Second, here)
+			away.wantLanded(0)
+
+			backlog := testkit.Must(r.leader.Progress(biller, 1, r.now))
+			if want := (cell.PassedBacklog{Events: 1<<30 + 1, From: backlog.From, Turn: 1 << 20, Waits: true, Cutoff: backlog.Cutoff}); backlog != want {
+				t.Errorf("the biller hears %+v", backlog)
+			}
+			away.sendBacklog(1<<30, left, left, left)
+			r.keepUp(100*time.Millisecond, here)
+			away.wantLanded(3) // room for one event is room for a turn
+		})
+	}
 }
 
 // billerAt registers a biller that closes at the cutoff, and has closed every window that is cut.

@@ -99,9 +99,6 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	d.Entry.Frontier = int64(c.nextFrontier(event.Time(d.Entry.CellClock), now))
 	d.Entry.Cutoff = int64(c.nextCutoff(event.Time(d.Entry.CellClock), now))
 	data := t.series.Finish(d)
-	if d.Entry.Late {
-		t.cutter.tether.Proposed(index, f.backlogEvents, now)
-	}
 	f.placeCopies(t.copies, data)
 	t.flights, t.proposedAt = append(t.flights, f.flight), now.Boot
 	return data
@@ -225,6 +222,9 @@ func (c *Core) take(d *filling, s *Session) {
 	c.term.use(b.Size())
 	c.term.salvager.NoteLanding(p, b)
 	if b.Backlog {
+		if s.account.Yields() && b.Count > 0 {
+			c.term.cutter.tether.Land(&s.account.Turn, c.remainderOf(s), int(b.Count), d.Index, d.Now)
+		}
 		s.account.Dequeue(b.Load())
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.Size(), d.backlogEvents+int(b.Count)
 		d.backlogWeight += b.Weight

@@ -242,6 +242,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 	}
 	if s.send != nil {
 		c.term.backlog.Enlist(&s.account)
+		c.notePassed(s)
 		c.term.visitBy(s, s.nextVisit(now))
 	}
 }

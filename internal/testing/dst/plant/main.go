@@ -88,6 +88,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "due:") && !ok {
 		t, ok = test{"biller/core", "TestBillsAtTheCutoffAreThoseOfTheNaiveRules"}, true
 	}
+	if strings.HasPrefix(b.name, "pace:") && !ok {
+		t, ok = test{"biller", "TestPacingKeepsTheBillerBusyAndEverySliceOnTime"}, true
+	}
 	if strings.HasPrefix(b.name, "usage:") && !ok {
 		t, ok = test{"biller/core", "TestUsageIsThatOfTheNaiveRules"}, true
 	}
