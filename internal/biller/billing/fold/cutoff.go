@@ -108,10 +108,6 @@ func without(all, some event.Tally) event.Tally {
 type Delay struct {
 	Due event.Time
 	Late
-	// Steps is about how many steps they make. A late step is billed by the general rules, which takes as long as folding hundreds of renews.
-	Steps int64
-	// Through is the latest of the batch's own times. Only its first Delay has this and Steps.
-	Through event.Time
 }
 
 // CutNow ends the latest grain, unless that is of no use. No cell has shown a time beyond shown.
@@ -157,9 +153,6 @@ func (w *folder) atDueTimes(p *producer, batch *Batch) *event.Columns {
 			batch.Delays[len(batch.Delays)-1].Add(late)
 		}
 		from, moves = to, moves[count:]
-	}
-	if len(batch.Delays) > 0 {
-		batch.Delays[0].Steps, batch.Delays[0].Through = int64(slices.Max(c.Refs))+1, slices.Max(c.Times)
 	}
 	d.Columns = *c
 	d.Times, d.Moves = d.times, d.moves
