@@ -17,7 +17,7 @@ import (
 // Whatever lands before a window's cut must be billed before its close, and a cell can land a passed host's backlog many
 // times as fast as that is billed. So the cells together get room for one helping: about what the biller reads, or bills, in a
 // second. That room is free again as the closing stage takes the helping up. So one helping lands while the last is billed,
-// and a close finds at most two before it.
+// and a slice waits for at most two.
 //
 // The cells share the helping by the sizes of their backlogs. All passed hosts then come through the same missed windows at
 // about the same time, and each of those windows is adjusted in few commits. None of this changes how a log is billed.
@@ -36,7 +36,8 @@ const (
 
 // backlogPace shares out the helpings. It is safe for concurrent use.
 type backlogPace struct {
-	least int // events in a helping
+	least  int // events in a helping
+	window time.Duration
 
 	mu sync.Mutex
 	// The slices with late events had so many, and took so long. Each counts for less as later ones follow.
@@ -49,14 +50,15 @@ type backlogPace struct {
 	cells   []pacedCell // by slot
 }
 
-func newBacklogPace(cells, cores int) *backlogPace {
-	return &backlogPace{least: leastHelping * cores, cells: make([]pacedCell, cells)}
+func newBacklogPace(cells, cores int, window time.Duration) *backlogPace {
+	return &backlogPace{least: leastHelping * cores, window: window, cells: make([]pacedCell, cells)}
 }
 
-// pacedCell is a cell's last answer.
 type pacedCell struct {
-	cell.PassedBacklog
-	waitedAt time.Time
+	cell.PassedBacklog // its last answer
+	waitedAt           time.Time
+	folded             []core.Position // oldest first; the closing stage has taken up the first
+	movedAt            time.Time       // when that last changed, or held nothing back
 }
 
 func (c *pacedCell) waits(now time.Time) bool { return now.Sub(c.waitedAt) < waitLasts }
@@ -121,10 +123,9 @@ func (p *backlogPace) heard(slot int, backlog cell.PassedBacklog, folded event.T
 
 // roomOf returns a cell's share of the helping, or 0 if that is used or promised. A cell that has any room lands a whole turn.
 // So a helping may not reach every cell, and goes first to those whose hosts are furthest behind.
-func (p *backlogPace) roomOf(slot int, now time.Time) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	helping, own := p.helping(now), &p.cells[slot]
+// It is called under the lock.
+func (p *backlogPace) roomOf(own *pacedCell, now time.Time) int {
+	helping := int(float64(p.helping(now)) * p.taper(own.Cutoff))
 	if own.Events == 0 {
 		return 0
 	}
@@ -151,14 +152,27 @@ func (p *backlogPace) roomOf(slot int, now time.Time) int {
 	return min(shareOf(own), own.Used+free)
 }
 
-// takenUp drops the positions that the closing stage has come to, but for the last.
-func (p *backlogPace) takenUp(folded []core.Position) []core.Position {
+// taper shrinks the helpings toward a window's end, so that little of them is left to bill once it has come.
+func (p *backlogPace) taper(cutoff event.Time) float64 {
+	const least = 0.3
+	left := cutoff.Window(p.window).Add(p.window).Sub(cutoff)
+	return min(max(left.Seconds()/min(2*helpingTime, p.window/5).Seconds(), least), 1)
+}
+
+// word takes how far a cell has been folded, and returns what to tell it. It reports false if the closing stage is stuck.
+func (p *backlogPace) word(slot int, at core.Position, now time.Time) (takenUp cell.Cursor, room int, works bool) {
+	const mostPositions = 256
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(folded) > 1 && folded[1].LateDue < p.begun {
-		folded = folded[1:]
+	c := &p.cells[slot]
+	c.folded = append(c.folded[:min(len(c.folded), mostPositions)], at)
+	if c.Used == 0 || !c.Waits {
+		c.movedAt = now
 	}
-	return folded
+	for len(c.folded) > 1 && c.folded[1].LateDue < p.begun {
+		c.folded, c.movedAt = c.folded[1:], now
+	}
+	return c.folded[0].Cursor, p.roomOf(c, now), now.Sub(c.movedAt) < stuckAfter
 }
 
 // paceBacklogs gives room to the cells that have passed hosts.
@@ -175,28 +189,19 @@ func (p *pass) paceBacklogs(ctx context.Context, w *writer, intake *core.Intake)
 
 // tellProgress speaks for the leader. A standby begins once that is silent, so that the cell's pacing lasts through a takeover.
 func (p *pass) tellProgress(ctx context.Context, w *writer, intake *core.Intake, slot int) {
-	const mostPositions = 256
-	var folded []core.Position // the first has been taken up
-	for movedAt := time.Now(); clock.Sleep(ctx, reader.ProgressEvery); {
+	for clock.Sleep(ctx, reader.ProgressEvery) {
 		at := intake.PositionOf(slot)
 		if at.Cursor == (cell.Cursor{}) {
 			continue
 		}
-		folded = append(folded[:min(len(folded), mostPositions)], at)
-		if rest := p.pace.takenUp(folded); len(rest) < len(folded) {
-			folded, movedAt = rest, time.Now()
-		}
-		if !at.Passing || w.lastLead.Load() == nil && !p.vigil.View().Silent || time.Since(movedAt) > stuckAfter {
+		takenUp, room, works := p.pace.word(slot, at, time.Now())
+		if !works || !at.Passing || w.lastLead.Load() == nil && !p.vigil.View().Silent {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, cellPatience)
-		backlog, err := p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), folded[0].Cursor, p.pace.roomOf(slot, time.Now()))
-		cancel()
-		if err != nil { // a backlog then only lands faster
-			continue
-		}
-		if p.pace.heard(slot, backlog, intake.PositionOf(slot).Low, time.Now()); backlog.Used == 0 || !backlog.Waits {
-			movedAt = time.Now()
+		backlog, err := p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), takenUp, room)
+		if cancel(); err == nil { // otherwise a backlog only lands faster
+			p.pace.heard(slot, backlog, intake.PositionOf(slot).Low, time.Now())
 		}
 	}
 }

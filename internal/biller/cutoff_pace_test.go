@@ -46,7 +46,6 @@ type modelCell struct {
 	tether flow.Tether
 	log    []modelEntry
 	read   int // of those
-	folded []core.Position
 }
 
 type modelSlice struct {
@@ -68,11 +67,12 @@ type returnModel struct {
 	billedTo, busyUntil time.Duration
 
 	reading, billing float64       // the return, so far
+	slowestClose     time.Duration // from a window's end until its last slice was billed
 	slowestSlice     time.Duration // from its end until it was billed
 	spread           time.Duration // the most by which two cells' lowest bounds have differed
 }
 
-const modelStep, modelBlock = 10 * time.Millisecond, 1 << 15
+const modelStep, modelWindow, modelBlock = 10 * time.Millisecond, 10 * time.Second, 1 << 15
 
 func modelTime(d time.Duration) event.Time { return minute(10_000).Add(d) }
 
@@ -84,7 +84,7 @@ func (m *returnModel) remainder(h *modelHost) flow.Remainder {
 
 // run returns once every host has caught up and all is billed, or at a time.
 func (r pacedReturn) run(random *rand.Rand, until time.Duration) *returnModel {
-	m := &returnModel{pacedReturn: r, pace: newBacklogPace(r.cells, r.cores), open: map[*modelHost]int{}}
+	m := &returnModel{pacedReturn: r, pace: newBacklogPace(r.cells, r.cores, modelWindow), open: map[*modelHost]int{}}
 	for range r.cells {
 		c, size := &modelCell{tether: flow.NewTether(clock.Now{})}, 0.5+random.Float64()
 		for range r.hostsEach {
@@ -142,7 +142,10 @@ func (m *returnModel) tell(slot int, c *modelCell) {
 	if c.read > 0 {
 		at.LateDue = modelTime(c.log[c.read-1].at)
 	}
-	c.folded = m.pace.takenUp(append(c.folded, at))
+	takenUp, room, works := m.pace.word(slot, at, m.wall())
+	if !works {
+		return
+	}
 	backlog := cell.PassedBacklog{Cutoff: modelTime(m.now)}
 	if len(c.hosts) > 0 {
 		h := m.oldest(c)
@@ -156,13 +159,13 @@ func (m *returnModel) tell(slot int, c *modelCell) {
 	for _, h := range c.hosts {
 		backlog.Events += m.remainder(h).Events
 	}
-	backlog.Used = c.tether.Read("tally", c.folded[0].Cursor.Index, m.pace.roomOf(slot, m.wall()), now)
+	backlog.Used = c.tether.Read("tally", takenUp.Index, room, now)
 	m.pace.heard(slot, backlog, modelTime(m.low), m.wall())
 }
 
 // fold reads the oldest entries, and seals a slice at each window's end and wherever the Intake would cut one.
 func (m *returnModel) fold() {
-	const window, shortest = 10 * time.Second, 400 * time.Millisecond
+	const shortest = 400 * time.Millisecond
 	for m.spent = max(m.spent-modelStep.Seconds(), 0); m.spent < modelStep.Seconds(); {
 		var next *modelCell
 		m.low = m.now
@@ -172,7 +175,7 @@ func (m *returnModel) fold() {
 			}
 		}
 		enough := len(m.open) > 0 && m.low >= m.firstLate+shortest && uint64(lateIn(m.open)) >= m.pace.enoughToCut(m.wall())
-		if enough || m.low/window > m.cut/window {
+		if enough || m.low/modelWindow > m.cut/modelWindow {
 			m.jobs, m.open, m.cut = append(m.jobs, modelSlice{m.low, m.open}), map[*modelHost]int{}, m.low
 		}
 		if next == nil {
@@ -198,6 +201,9 @@ func (m *returnModel) bill() {
 	if m.busyUntil > 0 && m.now >= m.busyUntil {
 		s := m.jobs[0]
 		m.pace.billed(uint64(lateIn(s.late)), m.wall())
+		if s.end/modelWindow > m.billedTo/modelWindow {
+			m.slowestClose = max(m.slowestClose, m.now-s.end.Truncate(modelWindow))
+		}
 		m.jobs, m.busyUntil, m.billedTo, m.slowestSlice = m.jobs[1:], 0, s.end, max(m.slowestSlice, m.now-s.end)
 	}
 	if m.busyUntil > 0 || len(m.jobs) == 0 {
@@ -227,10 +233,11 @@ func TestPacingKeepsTheBillerBusyAndEverySliceOnTime(t *testing.T) {
 		r.hostsEach = 120 / r.cells
 		r.perRead, r.perEvent, r.perStep = pick(100e-9, 400e-9)/float64(r.cores), pick(20e-9, 400e-9)/float64(r.cores), 6e-6/float64(r.cores)
 		m := r.run(random, time.Hour)
-		figures := fmt.Sprintf("seed %d, %+v: took %v of at least %v; a slice was billed %v after its end; hosts were %v apart", seed, r, m.now, m.least(), m.slowestSlice, m.spread)
+		figures := fmt.Sprintf("seed %d, %+v: took %v of at least %v; a slice was billed %v after its end, and a window %v; hosts were %v apart",
+			seed, r, m.now, m.least(), m.slowestSlice, m.slowestClose, m.spread)
 		perHelping := time.Duration(float64(r.away) * float64(helpingTime) / float64(m.least()))
 		perBlock := time.Duration(modelBlock/(r.rate/4)) * time.Second // of the quietest host
-		if t.Log(figures); m.now > m.least()*11/10+3*time.Second || m.slowestSlice > 3*time.Second || m.spread > 2*perHelping+2*perBlock {
+		if t.Log(figures); m.now > m.least()*11/10+3*time.Second || m.slowestSlice > 3*time.Second || m.slowestClose > 2200*time.Millisecond || m.spread > 2*perHelping+2*perBlock {
 			t.Error(figures)
 		}
 	}
@@ -252,6 +259,20 @@ func TestBug5103PassedHostsCatchUpWheneverWaitingWould(t *testing.T) {
 		r := pacedReturn{cells: 1, hostsEach: 9, cores: 1, away: 20 * time.Second, rate: 40_000, sandboxes: 80_000, live: live, perRead: 100e-9, perEvent: 100e-9, perStep: 6e-6}
 		if m := r.run(rand.New(rand.NewPCG(1, 2220)), time.Hour); m.now > time.Minute {
 			t.Errorf("with %v of the time for live events, the hosts were behind for %v", live, m.now)
+		}
+	}
+}
+
+func TestABillerWhoseClosingIsStuckLetsTheBacklogsLand(t *testing.T) {
+	t.Parallel()
+	r := pacedReturn{cells: 3, hostsEach: 10, cores: 8, away: 6 * time.Hour, rate: 150, sandboxes: 200, perRead: 10e-9, perEvent: 1}
+	for until, wantBehind := range map[time.Duration]int{stuckAfter: 30, stuckAfter + 10*time.Second: 0} {
+		behind := 0
+		for _, c := range r.run(rand.New(rand.NewPCG(1, 2220)), until).all {
+			behind += len(c.hosts)
+		}
+		if behind != wantBehind {
+			t.Errorf("after %v, %d hosts are behind", until, behind)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &biller{Config: Config{Memory: DefaultMemory, Log: slog.New(slog.DiscardHandler)}, window: time.Hour, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
 		b.registrars = []*registrar{b.newRegistrar(nil)}
-		p := &pass{pace: newBacklogPace(1, 1), biller: b, jobs: make(chan job, queuedSlices+1), wake: make(chan struct{}, 1)}
+		p := &pass{pace: newBacklogPace(1, 1, b.window), biller: b, jobs: make(chan job, queuedSlices+1), wake: make(chan struct{}, 1)}
 		p.tails, p.recorder = p.newTails(), transcript.NewRecorder(1, fold.NewGrid(b.window, 0, 0), event.Unset, 0, 0)
 		intake, _, err := core.New(core.Config{Names: []string{"c"}, Options: billing.Options{Window: b.window, MaxBytes: b.bookBytes()}}, core.Saved{})
 		testkit.Check(t, err)

@@ -88,7 +88,7 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 		return errRepinned
 	}
 	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
-	p.pace = newBacklogPace(len(b.sources), runtime.GOMAXPROCS(0))
+	p.pace = newBacklogPace(len(b.sources), runtime.GOMAXPROCS(0), b.window)
 	leave, err := p.joinRoster(ctx, session)
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@
 
 **Cause.** The leader paces a passed host's backlog by what the biller has read. But it lets one entry through each half second whatever the biller says, so that a stuck biller cannot stop the watermark. An entry of backlog has up to 32,768 events. That is little for one cell and a biller with time to spare. It is too much for eight cells and a biller that live load keeps two thirds busy.
 
-**Not fixed.** A slower trickle is one constant, but the proof would then come later, and each cell may still have a million events unread. A better rule would trickle only for a biller that makes no progress at all. Neither could be tried at full size, and nothing smaller shows the trade.
+**Fix.** The biller gives the cells one allowance to share, and a cell lands nothing beyond its share but 1.25 times what its passed hosts make. A biller whose closing is stuck for two minutes lets go. See [journal 2220](../2220-helpings-and-turns.md). `big-fleet` was not rerun for this.
 
-**Test.** `TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare` is marked as a known bug.
+**Cost.** Behind a biller that is stuck, a backlog hardly moves for those two minutes.
+
+**Tests.** `TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare` and `TestBug4362ManyCellsTakeTurnsWithASlowBiller`.

@@ -10,10 +10,12 @@
 
 **A fix that was not enough.** That of [bug 5104](bug-5104-late-renews-cost-ever-more.md) stopped the cost from growing. The proof still trailed by 27 s or more at the end.
 
-**Fix.** The biller measures how much of its journal each passed host lands in a second. If pacing holds backlogs for 10 s and that is under 1.25 s, it stops pacing, cuts no slice short for them, and says so. A sandbox's renews then make one step, as for a biller that had waited. Pacing resumes once it would hold nothing. In the same case the proof was level after 45 s.
+**A first fix.** The biller stopped pacing if the hosts landed under 1.25 s of their journals in a second, for 10 s. The proof was level after 45 s, and windows closed up to 7 s late.
+
+**Fix.** A host lands 100 s of its journal at a time, or all that it has, so a sandbox's renews make one step. See [journal 2220](../2220-helpings-and-turns.md).
 
 **Rejected.** Judging by `complete_through`: one dead host holds that still, and would end pacing for every return.
 
-**Cost.** Windows close late while such a backlog lands: up to 7 s in that run.
+**Cost.** A turn cannot be cut short, so a close may wait for a million events more than the biller asked for.
 
-**Test.** `TestBug5103PacingEndsWhilePassedHostsGainNothingByIt`, which has only the rule.
+**Test.** `TestBug5103PassedHostsCatchUpWheneverWaitingWould`, in simulated time.

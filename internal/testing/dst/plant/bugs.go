@@ -365,10 +365,12 @@ var bugs = []bug{
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.Apply(r, e)", "o := shifts.Apply(r, e)\ne.Dimensions = nil"},
 
 	// Pacing a return. Each is caught by running it in simulated time.
-	{"pace: room is never free again", "biller/cutoff_pace.go", "folded[1].LateDue < p.begun", "folded[1].LateDue < 0"},
+	{"pace: room is never free again", "biller/cutoff_pace.go", "c.folded[1].LateDue < p.begun", "false"},
 	{"pace: reading takes no time", "biller/cutoff_pace.go", "max(now.Sub(p.begunAt), p.unread)", "now.Sub(p.begunAt)"},
 	{"pace: cells go in any order", "biller/cutoff_pace.go", "return cmp.Compare(a.From, b.From)", "return cmp.Compare(a.Turn, b.Turn)"},
 	{"pace: every cell lands a turn", "biller/cutoff_pace.go", "max(share-c.Used, c.Turn)", "share - c.Used"},
+	{"pace: a window's end finds whole helpings", "biller/cutoff_pace.go", " * p.taper(own.Cutoff)", ""},
+	{"pace: a stuck biller holds the watermark", "biller/cutoff_pace.go", "now.Sub(c.movedAt) < stuckAfter", "true"},
 	{"pace: a turn is one block", "store/flow/tether.go", "max(of.Turn(), events)", "events"},
 
 	// The cutoff.
@@ -447,6 +449,7 @@ var byHand = map[string]test{
 	"due: a recovery loses no cut":                 {"biller", "TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost"},
 	"due: a restored database forgets the setting": {"biller", "TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember"},
 	"pace: every cell lands a turn":                {"biller", "TestBug4362ManyCellsTakeTurnsWithASlowBiller"},
+	"pace: a stuck biller holds the watermark":     {"biller", "TestABillerWhoseClosingIsStuckLetsTheBacklogsLand"},
 	"pace: a turn is one block":                    {"biller", "TestBug5103PassedHostsCatchUpWheneverWaitingWould"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},
