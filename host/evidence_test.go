@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -381,31 +380,81 @@ func TestBug5541TwoResizesKeepTheirOrderWhenAClientResumes(t *testing.T) {
 	s.wantBill(usage{between(start, end), between(start, second) + 8*between(second, end), 0})
 }
 
-func TestBug5320ALateTakeBeginsItsRunThoughItsAnswerIsLostTwice(t *testing.T) {
-	s := newScene(t)
-	start := s.confirm(earlier(s.named(Start, 1), 500*time.Millisecond))
-	for range 2 {
-		s.idle(10 * sceneLease)
-		testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false))
+func TestBug5320ALateTakeBeginsItsRunThoughItsAnswerIsLostAgainAndAgain(t *testing.T) {
+	for _, resumes := range []int{2, 3} {
+		s := newScene(t)
+		start := s.confirm(earlier(s.named(Start, 1), 500*time.Millisecond))
+		for range resumes {
+			s.idle(10 * sceneLease)
+			testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false))
+		}
+		if s.confirm(start); !s.tracker.Runs(start.Name) {
+			t.Error("the sandbox is not renewed")
+		}
+		s.pass(10 * time.Second)
+		ran := between(start, s.confirm(s.named(End, 0)))
+		s.wantBill(usage{ran, ran, 0})
+		s.wantNoMark()
 	}
-	s.confirm(start)
-	var wrong error
-	if !s.tracker.Runs(start.Name) {
-		wrong = errors.New("the sandbox is not renewed")
-	}
-	testkit.KnownBug(t, 5320, wrong)
 }
 
-func TestBug5321AnEndAsOfNowChargesNoAbsenceThoughItWaitsForTheNextAgent(t *testing.T) {
+func TestBug5320ATakeThatADaemonHasDeniedStaysOld(t *testing.T) {
 	s := newScene(t)
 	start := s.confirm(s.named(Start, 1))
-	s.idle(time.Minute)
-	testkit.Check(t, s.restart(tracker.Config{}, false, start))
-	s.idle(time.Second)
-	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, start, s.named(End, 0)))
-	var wrong error
-	if got := billOf(s.events(start.Name)); got.running > sceneLease.Microseconds() {
-		wrong = fmt.Errorf("%d µs are charged", got.running)
+	for _, resumed := range []bool{true, false, true} {
+		s.idle(10 * sceneLease)
+		testkit.Check(t, s.restart(tracker.Config{Resumed: resumed}, false))
 	}
-	testkit.KnownBug(t, 5321, wrong)
+	if s.confirm(start); s.tracker.Runs(start.Name) {
+		t.Error("the sandbox is renewed")
+	}
+	s.wantBill(usage{})
+}
+
+func TestBug5321AnEndAsOfNowChargesNoAbsenceThoughItWaitsForTheNextTracker(t *testing.T) {
+	for _, resumed := range []bool{true, false} {
+		for _, restarts := range []int{0, 1, 2} { // between the end and its saving
+			s := newScene(t)
+			start := s.confirm(s.named(Start, 1))
+			s.pass(1500 * time.Millisecond)
+			s.idle(time.Minute)
+			testkit.Check(t, s.restart(tracker.Config{}, false, start))
+			toLastRenew := billOf(s.events(start.Name))
+			s.idle(time.Second)
+			end := s.named(End, 0)
+			for range restarts {
+				s.idle(time.Second)
+				testkit.Check(t, s.restart(tracker.Config{Resumed: resumed}, false, start))
+			}
+			if restarts == 1 {
+				s.confirm(end)
+				s.wantBill(toLastRenew)
+			}
+			s.idle(time.Second)
+			testkit.Check(t, s.restart(tracker.Config{Resumed: resumed}, false, start, end))
+			s.wantBill(toLastRenew)
+		}
+	}
+}
+
+func TestBug5321AnEndCountsUnlessItFollowsItsDaemonsDenial(t *testing.T) {
+	for _, name := range []string{"dated before it", "after a resize", "left out by a client that resumed"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			history := []Change{s.confirm(s.named(Start, 1))}
+			s.idle(time.Minute)
+			testkit.Check(t, s.restart(tracker.Config{Resumed: name == "left out by a client that resumed"}, false, history...))
+			if s.idle(time.Second); name == "after a resize" {
+				history = append(history, s.named(Resize, 1))
+				s.idle(time.Second)
+			}
+			end := s.named(End, 0)
+			if name == "dated before it" {
+				end = earlier(end, 2*time.Second)
+			}
+			testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, append(history, end)...))
+			ran := between(history[0], end)
+			s.wantBill(usage{ran, ran, 0})
+		})
+	}
 }

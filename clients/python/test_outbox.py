@@ -151,6 +151,14 @@ class OutboxTest(unittest.TestCase):
             outbox.settle([outbox.record(change, 3, EPOCH + timedelta(seconds=3))], [], 3)
         self.assertEqual(outbox.running(), NAMES[:1])
 
+    def test_bug_5321_an_end_waits_for_the_yes_that_overrules_the_list(self) -> None:
+        outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], [], 0, EPOCH)
+        outbox.started([])
+        asked, names = outbox.begin_round(EPOCH + timedelta(seconds=1), outbox.take_due(1, 10))
+        outbox.end_round(asked, [(name, True) for name in names])
+        outbox.record(Change(NAMES[0], "end", EPOCH + timedelta(seconds=2)), 2, EPOCH + timedelta(seconds=2))
+        self.assertEqual((outbox.ready(), outbox.running()), ([], NAMES[:1]))
+
     def test_bug_2010_a_meter_in_the_history_does_not_say_that_its_sandbox_runs(self) -> None:
         meters = [Change(name, "meter", EPOCH, meters={"tokens": 1}) for name in NAMES[:2]]
         self.assertEqual(Outbox(1, meters, NAMES[:1], 0, EPOCH).running(), NAMES[:1])

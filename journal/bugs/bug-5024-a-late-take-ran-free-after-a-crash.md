@@ -12,6 +12,6 @@
 
 **Cost.** None that was measured.
 
-**Rejected, and what is left.** A client could return the journal's position at which it began. But an old take that the daemon gives again is after that position too, and would wake a stopped sandbox. If the agent dies a second time, between assuming the end and answering the take, the sandbox is still not renewed: that is bug 5320.
+**Rejected, and what is left.** A client could return the journal's position at which it began. But an old take that the daemon gives again is after that position too, and would wake a stopped sandbox. If the agent dies a second time, between assuming the end and answering the take, this fix is not enough: that was bug 5320.
 
 **Tests.** `TestBug5024…`.

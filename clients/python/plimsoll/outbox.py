@@ -244,8 +244,8 @@ class Outbox:
             if not sandbox or sandbox.changed_after >= asked.number:
                 continue
             last = sandbox.last
-            if alive and sandbox.kept and not sandbox.kept[-1].stops:  # the daemon's list may have left it out
-                sandbox.runs = True
+            if alive and not sandbox.runs and sandbox.kept and not sandbox.kept[-1].stops:  # the daemon's list left it out
+                sandbox.runs, sandbox.turned = True, asked.number  # so no stop takes the place of this yes
             if last and last.number in self.rounds and last.number > sandbox.changed_after and sandbox.alive == alive:
                 if not alive:
                     continue

@@ -311,7 +311,10 @@ export class Outbox {
       if (!sandbox || sandbox.changedAfter >= round.number) continue;
       const { last } = sandbox;
       const lastChange = sandbox.kept.at(-1)?.change;
-      if (alive && lastChange && !stops(lastChange)) sandbox.runs = true; // the daemon's list may have left it out
+      if (alive && !sandbox.runs && lastChange && !stops(lastChange)) {
+        sandbox.runs = true; // the daemon's list left it out
+        sandbox.turned = round; // so no stop takes the place of this yes
+      }
       if (last && this.rounds.has(last) && last.number > sandbox.changedAfter && sandbox.alive === alive) {
         if (!alive) continue;
         if (last !== sandbox.turned) this.#dropAnswer(last, key);

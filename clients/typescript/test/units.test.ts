@@ -334,6 +334,16 @@ test("bug 5542: a late end of an earlier run leaves the sandbox running", () => 
   assert.equal(outbox.running().length, 1);
 });
 
+test("bug 5321: an end waits for the yes that overrules the list", () => {
+  const start = changeAt("sb", "start", 0n);
+  const outbox = new Outbox(1, [start], [], 0, 0n);
+  outbox.started([]);
+  const { round } = outbox.beginRound(1n, outbox.takeDue(1, 10));
+  outbox.endRound(round, [[keyOf(start), true]]);
+  outbox.record(changeAt("sb", "end", 2n), 2, 2n);
+  assert.deepEqual([outbox.ready(), outbox.running()], [[], [keyOf(start)]]);
+});
+
 test("the start asks at once only about what the list leaves out", () => {
   const [named, leftOut] = [changeAt("named", "start", 0n), changeAt("left out", "start", 0n)];
   const outbox = new Outbox(10, [named, leftOut], [keyOf(named)], 0, 0n);

@@ -67,14 +67,20 @@ func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasA
 // assumeDeath is for a sandbox that the history has running, and that the daemon has not named. The tracker goes on asking about it.
 func (c *Core) assumeDeath(s *sandbox, wasListed bool) {
 	s.missing, s.denied = true, true
-	c.assumeEnd(s)
-	c.noteNo(s, c.lastAssumed, true, wasListed && c.cfg.Resumed)
+	guessed := wasListed && c.cfg.Resumed
+	c.assumeEnd(s, guessed)
+	c.noteNo(s, c.lastAssumed, true, guessed)
 }
 
 // clearsUp reports whether a change is a stop that is dated after its sandbox's assumed end. The daemon had said that the
 // sandbox did not run, so such a stop does not show that it ran until then. A later history's heard note must not make it seem so.
 func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
-	if p.history || !p.step.Stops() || c.clockWasWrong && !p.prompt {
+	switch {
+	case !p.step.Stops() || c.clockWasWrong && !p.prompt:
+		return false
+	case c.followsEarlierEnd(s, p.event.Time):
+		return true
+	case p.history:
 		return false
 	}
 	if l := c.listed[s.name()]; l != nil && l.assumed && len(s.changes) == 0 {
@@ -82,6 +88,18 @@ func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
 	}
 	no := c.noes[maphash.Comparable(hashSeed, s.name())]
 	return s.missing && no.assumed && !no.guessed && p.event.Time > no.Time
+}
+
+// followsEarlierEnd reports whether an earlier tracker assumed a sandbox's end before a time, and the daemon has not shown since that it runs.
+func (c *Core) followsEarlierEnd(s *sandbox, at event.Time) bool {
+	end, found := c.assumedBefore[s.name()]
+	switch {
+	case !found || at <= end.At || s.named || s.lastRenew > end.At || c.early.hasYes(s.name()):
+		return false
+	case len(s.changes) == 0: // a daemon's own stop may have overtaken a later run's take
+		return c.cfg.Resumed
+	}
+	return s.runs && s.last().at <= end.Changed
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was
@@ -98,9 +116,14 @@ func (c *Core) overruleNo(s *sandbox) {
 
 // assumeEnd says that a sandbox has ended by now. The daemon may yet give the true stop, with any time until now.
 // A doubt from before that stop would make all the time since the last renew free, unless that is within a lease.
-func (c *Core) assumeEnd(s *sandbox) {
+// An end is only guessed if a client that resumed has left out a run which it may yet speak of. The journal then keeps that run listed.
+func (c *Core) assumeEnd(s *sandbox, guessed bool) {
 	c.lastAssumed, c.hasAssumed = c.now.Moment, true
-	c.say(s, assumedReap, c.lastAssumed)
+	kind := assumedReap
+	if guessed {
+		kind = guessedReap
+	}
+	c.say(s, kind, c.lastAssumed)
 }
 
 // mayPrecedeAssumedEnd reports whether a take or resize happened while the tracker was finding out what had ended.

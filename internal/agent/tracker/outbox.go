@@ -26,6 +26,7 @@ const (
 	missingNote
 	heardNote
 	assumedReap
+	guessedReap // see event.AtResume
 	signNote
 )
 
@@ -270,6 +271,8 @@ func (c *Core) statementEvent(s *statement) event.Event {
 		s.terms.fill(&e, c.cfg.Lease)
 	case assumedReap:
 		e.Type, e.Labels = event.Reap, []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+	case guessedReap:
+		e.Type, e.Labels = event.Reap, []event.Label{{Name: event.AssumedLabel, Text: event.AtResume}}
 	case missingNote:
 		e.Note = event.Missing
 	case heardNote:

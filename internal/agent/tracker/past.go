@@ -30,6 +30,8 @@ type past struct {
 	flaw         *Pending     // the first change of the history that was refused, for any reason but its age
 	lastAssumed  Moment       // of the last call of assumeEnd, or else the tracker's beginning
 	hasAssumed   bool         // there has been such a call
+	// assumedBefore has the runs whose ends earlier trackers have assumed.
+	assumedBefore map[Name]running.AssumedEnd
 	// shortestLease is the least of this tracker's lease and those of the listed sandboxes.
 	shortestLease time.Duration
 	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
@@ -63,7 +65,7 @@ func (c *Core) readList(list journal.Running) {
 	c.booted, c.lastAssumed, c.level = list.Up, c.began.Moment, list.Level
 	c.early, c.ties = earlyAnswers{}, map[tie]Step{}
 	c.ranIfNamed = map[*sandbox]Moment{}
-	c.strays = map[Name][]*Pending{}
+	c.strays, c.assumedBefore = map[Name][]*Pending{}, list.AssumedEnds
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}
@@ -266,7 +268,7 @@ func (c *Core) takeUp(s *sandbox, l *listing) {
 		c.signLastLease(s, l)
 	}
 	if !s.runs && !l.stopped { // the journal had the stop, and lists renews that overtook it
-		c.assumeEnd(s)
+		c.assumeEnd(s, false)
 	}
 }
 
@@ -302,6 +304,6 @@ func (c *Core) abandon(name Name) {
 	l.stopped, l.assumed = true, true
 	s := c.getOrAdd(name)
 	c.signLastLease(s, l)
-	c.assumeEnd(s)
+	c.assumeEnd(s, c.cfg.Resumed && l.changed == l.time) // a client renews nothing while it waits for the answer to a change
 	c.tidy(s)
 }

@@ -500,7 +500,7 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			continue
 		}
 		shape := &c.Shapes[ref]
-		if event.IsForced(c.Types[i], shape.Labels) && t.IsTracked(Name{shape.Tenant, shape.Sandbox}) {
+		if (event.IsForced(c.Types[i], shape.Labels) || event.IsOfResume(c.Types[i], shape.Labels)) && t.IsTracked(Name{shape.Tenant, shape.Sandbox}) {
 			continue // the next tracker must ask whether the sandbox has run on
 		}
 		if byShape[ref] == 0 {
