@@ -303,6 +303,13 @@ func TestP9TrackedBillsAreThoseOfTheNaiveRules(t *testing.T) {
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled})
 }
 
+func TestP9BillsOfRestlessNamesAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{
+		"restless": billingtest.GenerateRestless, "lines": func(seed uint64) billingtest.History { return billingtest.GenerateRestless(seed).WithSets(seed) },
+	})
+}
+
 func TestP9BillsWithForcedExitsAreThoseOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"exits": billingtest.GenerateExits})

@@ -117,6 +117,8 @@ var bugs = []bug{
 	{"due: an interval fills no whole window", "biller/billing/intervals.go", "whole.add(&s.rises[i])", ""},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
 
+	{"parting: two hosts count as one journal", "biller/billing/rules/parting.go", "s.Host != steps[0].Host || ", ""},
+
 	// The pages of the billing database. Each is caught by the seeded test of their streams, unless byHand names another test.
 	{"pages: a commit overlooks a lost page", "biller/billdb/streams.go", "return tx.require(ctx, 0, errSwap, query, args...)", "return tx.send(ctx, query, args...)"},
 	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
@@ -461,6 +463,8 @@ var byHand = map[string]test{
 	"pages: two parts of a row share a page":                       {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 
 	"due: a recovered cell's late events are lost": {"biller", "TestP7BillsAtTheCutoffAreTheSameAcrossRestartsRivalsAndRecoveries"},
+
+	"parting: two hosts count as one journal": {"biller/core", "TestP9BillsOfRestlessNamesAreThoseOfTheNaiveRules"},
 
 	"blackout: a silent clock is forgotten": missingClocks,
 	"blackout: a restart forgets a dispute": missingClocks,
