@@ -92,6 +92,31 @@ func TestAbridgedBatchesGiveTheSameEventsFromAnyLeg(t *testing.T) {
 	}
 }
 
+func TestALateEventIsAbridgedWithItsDueTimeAndItsPlace(t *testing.T) {
+	placesOf := func(c *event.Columns) []event.Time { return fold.PlacesOf(c, slices.Clone(c.Times)) }
+	for seed := range *abridgeSeeds {
+		h, r := billingtest.Generate(seed), rand.New(rand.NewPCG(seed, 2))
+		book := billing.New(billing.Options{Cells: h.Cells, Window: time.Minute, MaxBytes: 1 << 30, CloseAt: fold.CloseAt{{Cutoff: true}}}, 1)
+		book.AsOf = billingtest.Start
+		for _, e := range h.Log(0, r) {
+			batches, writer := []billing.Batch{e.Batch}, book.Folder()
+			b, places := &batches[0], placesOf(e.Columns)
+			b.Cutoff, writer.AbridgeFrom = e.Times[r.IntN(e.Len())]+1, event.Unset
+			testkit.Must(writer.Fold(batches, book.AsOf))
+			b.Encoded.Events, b.Past = e.Len(), new(fold.Past)
+			c := testkit.Must(book.Folder().Expand(b))
+			for i, at := range c.Times {
+				if at != max(e.Times[i], b.Cutoff) {
+					t.Fatalf("seed %d: at the cutoff %v, %v is due at %v", seed, b.Cutoff, e.Times[i], at)
+				}
+			}
+			if got := placesOf(c); !slices.Equal(got, places) {
+				t.Fatalf("seed %d: the places %v became %v", seed, places, got)
+			}
+		}
+	}
+}
+
 // abridgedRenews returns a batch in which so many sandboxes are claimed, and then renewed a millisecond apart.
 func abridgedRenews(sandboxes, events int) billing.Batch {
 	var builder event.Builder

@@ -5,7 +5,6 @@ package fold
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -178,7 +177,7 @@ type folder struct {
 	level   int
 	inPlace bool // whether renewPacked may take its renews
 	skimmer *block.Skimmer
-	due     dueColumns
+	due     dueTimes
 	desk    desk
 	tenants []string // of the desk's new tracks
 	shapes  []shapeSlot
@@ -242,10 +241,9 @@ func (w *folder) fold(t *turn) error {
 		batch.Columns = c
 		defer func() { batch.Columns = nil }()
 	}
-	c = w.atDueTimes(p, batch)
+	w.findDueTimes(p, batch)
 	defer w.count(p)
 	defer w.returnTracks(p)
-	batch.Highest = slices.Max(c.Times)
 	w.level, w.inPlace = batch.Level, !w.config.AllContested && c.Len() < eventsPerStride*len(w.skimmer.Gists)
 	w.resolve(c, batch.Highest)
 	w.findTracks(p, t.homes)
@@ -258,7 +256,7 @@ func (w *folder) fold(t *turn) error {
 	if len(moves) > 0 {
 		places = w.places
 	}
-	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.slicer.GrainAt) {
+	for grain, tally := range w.talliesByGrain(p, batch) {
 		to := from + int(tally.Events)
 		p.addSpan(w.config.windowOf(grain), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
 		var d *draft

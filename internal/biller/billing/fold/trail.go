@@ -40,7 +40,7 @@ func (w *folder) remember(p *producer, batch *Batch, c *event.Columns, places []
 		}
 	}
 	if abridged {
-		w.abridge(p, batch, c)
+		w.abridge(p, batch, w.due.asMoved(c))
 	}
 }
 

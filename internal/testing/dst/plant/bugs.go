@@ -98,7 +98,7 @@ var bugs = []bug{
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
 	// Closing at the cutoff. Each is caught by comparing the biller with the naive rules.
-	{"due: a late event loses an earlier place", "biller/billing/fold/cutoff.go", "move.Reported = min(t, moves[0].Reported)", ""},
+	{"due: a late event loses an earlier place", "biller/billing/fold/fold.go", "if len(moves) > 0 {", "if len(moves) > 0 && len(batch.Delays) == 0 {"},
 	{"due: a window at the watermark does not take late events", "biller/billing/fold/cutoff.go", "return min(cutoff, change.From)", "return cutoff"},
 	{"due: a resent event counts as billed", "biller/core/cutoff_intake.go", "f.record = &record", ""},
 	{"due: a resent event counts as unbilled", "biller/core/cutoff_intake.go", "all.Without(b.Resent.Find(record.Names))", "all"},
@@ -109,7 +109,7 @@ var bugs = []bug{
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
 	{"due: a recovered cell's late events are lost", "biller/billdb/cutoff.go", "if named.To < closedThrough {", "if true {"},
-	{"due: a transcript forgets the cutoff", "biller/billing/fold/fold.go", "w.remember(p, batch, c, places)", "w.remember(p, batch, batch.Columns, places)"},
+	{"due: a transcript forgets the cutoff", "biller/billing/fold/trail.go", "w.due.asMoved(c)", "c"},
 	{"due: a restored database forgets the setting", "biller/cutoff.go", "if len(lost) == 0 {", "if true {"},
 	{"due: a name that has left counts as new", "biller/billing/state/departures.go", "d.slots == 0 || slices.Contains(d.latest, print)", "d.slots == 0"},
 	{"due: a restart takes every name for new", "biller/billing/state/departures.go", "if len(st.Runs) == 0 && st.RetiredBytes() == 0 {", "if true {"},
