@@ -184,7 +184,7 @@ func testRuns(t *testing.T, db *DB) {
 	for _, from := range [][]history.Run{runs, merged} {
 		for _, some := range [][]int64{locators, locators[:1], locators[4900:]} {
 			got := map[int64]int{}
-			testkit.Check(t, history.Lookup(store, from, some, func(locator int64, _ []byte) error { got[locator]++; return nil }))
+			testkit.Check(t, history.Lookup(store, from, some, spread.Pool{}, func(locator int64, _ []byte) error { got[locator]++; return nil }))
 			if slices.ContainsFunc(some, func(locator int64) bool { return got[locator] != want[locator] }) || len(got) > len(some) {
 				t.Errorf("%d locators in %d runs found %d", len(some), len(from), len(got))
 			}
@@ -193,7 +193,7 @@ func testRuns(t *testing.T, db *DB) {
 	testkit.Must(db.sql.Exec("DELETE FROM pages WHERE last = (SELECT min(last) FROM pages WHERE file = 20)"))
 	testkit.Must(db.sql.Exec("UPDATE row_counts SET total = (SELECT count(*) FROM pages) WHERE name = 'pages'")) // so that it still loads
 	for _, some := range [][]int64{locators, locators[:1]} {
-		if err := history.Lookup(store, merged, some, func(int64, []byte) error { return nil }); !errors.Is(err, billing.ErrBadState) {
+		if err := history.Lookup(store, merged, some, spread.Pool{}, func(int64, []byte) error { return nil }); !errors.Is(err, billing.ErrBadState) {
 			t.Errorf("with a page missing: %v", err)
 		}
 	}

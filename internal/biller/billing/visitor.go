@@ -2,6 +2,7 @@ package billing
 
 import (
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -177,11 +178,11 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 		return nil
 	}
 	long := longPasts{map[*visitor]int{}, int(b.MaxBytes / 16 / int64(unsafe.Sizeof(rules.Step{})))}
-	visit := func(locator int64, body []byte) error {
-		if !wanted[locator] {
-			return nil
-		}
+	var giving sync.Mutex
+	visit := func(_ int64, body []byte) error {
 		found, err := b.store.ReadRecord(body)
+		giving.Lock()
+		defer giving.Unlock()
 		if v := byKey[found.Key]; v != nil && !v.putOff {
 			if v.NameBytes == 0 {
 				v.SetText(found.Name, nil)
@@ -194,13 +195,20 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 		}
 		return err
 	}
-	for _, records := range append(retired, b.store.Unnamed.Retired.Chunks()...) {
-		if err := history.EachRecord(records, visit); err != nil {
-			return err
-		}
+	retired = append(retired, b.store.Unnamed.Retired.Chunks()...)
+	err := b.pool.Do(len(retired), int(b.store.RetiredBytes()), func(_, i int) error {
+		return history.EachRecord(retired[i], func(locator int64, body []byte) error {
+			if !wanted[locator] {
+				return nil
+			}
+			return visit(locator, body)
+		})
+	})
+	if err != nil {
+		return err
 	}
 	slices.Sort(locators)
-	err := history.Lookup(b.Pages, b.store.Runs, slices.Compact(locators), visit)
+	err = history.Lookup(b.Pages, b.store.Runs, slices.Compact(locators), b.pool, visit)
 	for k, v := range byKey {
 		if k != v.Key || v.putOff {
 			continue

@@ -5,7 +5,11 @@
 // locator come back in no particular order.
 package history
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
+)
 
 // Store holds pages. Calls may overlap, give a file's pages in any order, and see what every earlier Put was given.
 type Store interface {
@@ -34,6 +38,9 @@ func (r *Run) put(store Store, pages []Page) error {
 // pagesAhead is how many pages a scan of a run asks for at once.
 const pagesAhead = 128
 
+// nanosPerPage is about what it takes to open one of a run.
+const nanosPerPage = 50_000
+
 // Range visits the records of some runs whose locators are from first to last.
 func Range(store Store, runs []Run, first, last int64, visit Visit) error {
 	for _, run := range runs {
@@ -56,60 +63,89 @@ func Range(store Store, runs []Run, first, last int64, visit Visit) error {
 	return nil
 }
 
-// Lookup visits the records of some runs that have one of the locators, which rise.
-func Lookup(store Store, runs []Run, locators []int64, visit Visit) error {
-	const pagesPerFind = 2048
-	wanted := func(locators []int64) Visit {
-		return func(locator int64, body []byte) error {
-			if _, ok := slices.BinarySearch(locators, locator); !ok {
-				return nil
-			}
-			return visit(locator, body)
-		}
-	}
+// Lookup visits the records of some runs that have one of the locators, which rise. It makes one request at a time, and
+// meanwhile opens the last one's pages on all workers. So visits overlap.
+func Lookup(store Store, runs []Run, locators []int64, pool spread.Pool, visit Visit) error {
+	const pagesPerFind = 1024
 	var files []int64
-	var scanned []Run // those of which nearly every page is wanted
 	for _, run := range runs {
-		if len(locators) > max(2*run.Pages, pagesAhead) {
-			scanned = append(scanned, run)
-		} else {
+		if len(locators) <= max(2*run.Pages, pagesAhead) {
 			files = append(files, run.File)
+			continue
 		}
-	}
-	if err := Range(store, scanned, 0, End, wanted(locators)); err != nil || len(files) == 0 {
-		return err
-	}
-	for some := range slices.Chunk(locators, max(pagesPerFind/len(files), 1)) {
-		if err := find(store, files, some, wanted(some)); err != nil {
+		// Nearly every page is wanted.
+		if err := eachPage(store, run.File, pagesAhead, pool, func(content []byte) error { return eachWanted(content, locators, visit) }); err != nil {
 			return err
 		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	var last found
+	for len(locators)+len(last.locators) > 0 {
+		next := found{locators: locators[:min(max(pagesPerFind/len(files), 1), len(locators))]}
+		locators, last.served = locators[len(next.locators):], make([]int, len(last.pages))
+		err := pool.Do(1+len(last.pages), nanosPerPage*len(last.pages), func(_, task int) (err error) {
+			if task > 0 {
+				return last.visit(task-1, visit)
+			} else if len(next.locators) > 0 {
+				next.pages, err = store.Find(files, next.locators)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err := last.check(files); err != nil {
+			return err
+		}
+		last = next
 	}
 	return nil
 }
 
-// find visits all records of the pages that some locators lead to.
-func find(store Store, files, locators []int64, visit Visit) error {
-	pages, err := store.Find(files, locators)
+// eachWanted visits those of a page's records that have one of the locators.
+func eachWanted(content []byte, locators []int64, visit Visit) error {
+	return EachRecord(content, func(locator int64, body []byte) error {
+		if len(locators) > 0 && locators[0] < locator {
+			at, _ := slices.BinarySearch(locators, locator)
+			locators = locators[at:]
+		}
+		if len(locators) == 0 || locators[0] != locator {
+			return nil
+		}
+		return visit(locator, body)
+	})
+}
+
+// found is the pages that some locators have led to.
+type found struct {
+	locators []int64
+	pages    []Page
+	served   []int // how many of the locators each of those is for
+}
+
+func (f *found) visit(number int, visit Visit) error {
+	first, content, err := f.pages[number].Open()
 	if err != nil {
 		return err
 	}
-	found := map[int64]int{}
-	for _, page := range pages {
-		first, content, err := page.Open()
-		if err != nil {
-			return err
-		}
-		at, _ := slices.BinarySearch(locators, first)
-		for ; at < len(locators) && locators[at] <= page.Last; at++ {
-			found[page.File]++
-		}
-		if err := EachRecord(content, visit); err != nil {
-			return err
-		}
+	at, _ := slices.BinarySearch(f.locators, first)
+	for i := at; i < len(f.locators) && f.locators[i] <= f.pages[number].Last; i++ {
+		f.served[number]++
+	}
+	return eachWanted(content, f.locators[at:], visit)
+}
+
+// check follows the visits. It fails if a file lacks the page for one of the locators.
+func (f *found) check(files []int64) error {
+	served := map[int64]int{}
+	for i, page := range f.pages {
+		served[page.File] += f.served[i]
 	}
 	for _, file := range files {
-		if found[file] != len(locators) {
-			return missing(file, locators[0])
+		if served[file] != len(f.locators) {
+			return missing(file, f.locators[0])
 		}
 	}
 	return nil

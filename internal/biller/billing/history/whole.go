@@ -6,6 +6,11 @@ import "github.com/larchpoint/plimsoll/internal/biller/spread"
 // while it visits, and checks that none is missing.
 func EachPage(store Store, file int64, pool spread.Pool, visit func(content []byte) error) error {
 	const together = 16
+	return eachPage(store, file, together, pool, visit)
+}
+
+// eachPage is EachPage, given how many pages to ask for at once.
+func eachPage(store Store, file int64, together int, pool spread.Pool, visit func(content []byte) error) error {
 	var pages []Page
 	for from := int64(0); ; {
 		var next []Page
