@@ -15,15 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 )
 
-const (
-	// Checkpoints are written at about this many bytes a second, so a small state is saved with every
-	// slice. A large one is saved at least as often as checkpointPeriod says.
-	checkpointRate = 100 << 10
-)
-
-// checkpointPeriod is a little less than the most that a restart reads again, beside the open slices.
-func checkpointPeriod(window time.Duration) time.Duration { return min(20*window, 4*time.Minute) }
-
 // closing is the stage that bills sealed slices, and gives the writer its work.
 type closing struct {
 	*pass
@@ -31,23 +22,24 @@ type closing struct {
 	writer  *writer
 	standby *standby // nil if the biller leads
 
-	tenants       int           // how many of the book's the writer has been given
-	unsavedEvents uint64        // in the slices since the last checkpoint
-	unsaved       bool          // whether a slice has been billed since the last checkpoint
-	billedAt      time.Time     // the last slice
-	billingTook   time.Duration // the last slice, and so about what a checkpoint takes
-	checkpointAt  time.Time     // when the next is due
-	staleAt       event.Time    // the same, by how far the book has come, which a restart does not put off
-	saveAt        event.Time    // one is made as the book reaches this, whatever else waits
+	tenants       int        // how many of the book's the writer has been given
+	unsavedEvents uint64     // in the slices since the last checkpoint
+	unsaved       bool       // whether a slice has been billed since the last checkpoint
+	billedAt      time.Time  // the last slice
+	checkpointAt  time.Time  // when the next is due
+	staleAt       event.Time // the same, by how far the book has come, which a restart does not put off
+	saveAt        event.Time // one is made as the book reaches this, whatever else waits
 	// last is the latest checkpoint that the writer has been given, or that the database has. No earlier one may replace it.
 	last        *core.Checkpoint
 	unkept      unkept
 	unkeptFor   time.Duration // that billing has taken, since a checkpoint or a transcript last ended with a window
 	unkeptParts unkept
 	partsDueAt  time.Time     // when those stop waiting for more
-	savingTook  time.Duration // the last checkpoint
+	savingTook  time.Duration // the last checkpoint that has been written
+	saving      chan written  // tells of the one that is being written; nil if none is
 
 	pouring   sync.Mutex   // keeps the transcript's pages in order, from the recorder to the writer
+	trimmedTo event.Time   // the recorder's start, when its useless pages were last dropped
 	poured    atomic.Int64 // the bytes of those, since the last checkpoint
 	bookBytes atomic.Int64 // the memory of its sandboxes, for the goroutine that pours
 
@@ -63,7 +55,7 @@ type mergeResult struct {
 func newClosing(p *pass, closer *core.Closer, w *writer, last *core.Checkpoint, standby *standby) *closing {
 	const loadedPerSaved = 4 // about
 	c := &closing{pass: p, closer: closer, writer: w, last: last, standby: standby, merged: make(chan mergeResult, 1)}
-	c.noteSaved(closer.Book().Bytes() / loadedPerSaved) // so that a restart catches up before it saves a large state again
+	c.timeNextSave(closer.Book().Bytes()/loadedPerSaved, closer.Book().AsOf) // so that a restart catches up before it saves a large state again
 	if last != nil && last.Transcript != nil {
 		c.unsaved, c.billedAt, c.staleAt = true, time.Now(), c.staleAt-(last.Through()-last.AsOf)
 	}
@@ -71,15 +63,9 @@ func newClosing(p *pass, closer *core.Closer, w *writer, last *core.Checkpoint, 
 	return c
 }
 
-// noteSaved times the next checkpoint, given the bytes of one that has the book as it is.
-func (c *closing) noteSaved(bytes int64) {
-	interval := min(time.Duration(bytes)*time.Second/checkpointRate, checkpointPeriod(c.window))
-	c.unsaved, c.unsavedEvents = false, 0
-	c.checkpointAt, c.staleAt = time.Now().Add(interval), c.closer.Book().AsOf.Add(interval)
-}
-
 // run works until ctx ends. If that is because the process's has, it leaves a last checkpoint.
 func (c *closing) run(ctx, process context.Context) (err error) {
+	defer c.awaitWritten()
 	defer c.merges.Wait()
 	defer c.writer.endMerges()
 	defer c.pourTranscript(ctx)()
@@ -93,6 +79,8 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 			if err = result.err; err == nil {
 				c.closer.Book().Store().FinishMerge(result.Merge)
 			}
+		case result := <-c.saving:
+			c.noteWritten(result)
 		case <-c.writer.committed:
 		case <-tick.C:
 		case <-ctx.Done():
@@ -141,8 +129,8 @@ func (c *closing) take(ctx context.Context, j job) error {
 	}
 	c.unclosed.Add(-1)
 	signal(c.freed)
-	c.unsaved, c.billedAt, c.billingTook = true, time.Now(), time.Since(began)
-	c.unkeptFor += c.billingTook
+	c.unsaved, c.billedAt = true, time.Now()
+	c.unkeptFor += time.Since(began)
 	c.checkMemory(c.closer.Book())
 	if outcome.First != nil {
 		err = c.commitFirst(ctx, outcome.First)
@@ -178,7 +166,7 @@ func (c *closing) commitFirst(ctx context.Context, first *core.Checkpoint) error
 		return core.ErrOutdated
 	}
 	c.last = first
-	c.writer.stageCheckpoint(first, true)
+	c.writer.stageCheckpoint(first, true)(nil)
 	return c.writer.awaitStaged()
 }
 
@@ -209,7 +197,7 @@ func (c *closing) keepUp() error {
 		return c.checkpoint()
 	}
 	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
-	hushed := c.isHushed(now, idle)
+	hushed := c.isHushed(now)
 	c.tendTranscript()
 	if idle && !hushed && book.Bytes() >= largeBook {
 		if err := book.ArchiveAhead(); err != nil {
@@ -234,7 +222,7 @@ func (c *closing) keepUp() error {
 	if hushed {
 		return nil
 	}
-	if saving, _ := c.writer.isSaving(); c.unsaved && !saving && c.checkpointDue(now, idle) {
+	if c.checkpointDue(now, idle) {
 		if err := c.checkpoint(); err != nil {
 			return err
 		}
@@ -247,68 +235,6 @@ func (c *closing) keepUp() error {
 		if merge := book.Store().PlanMerge(c.writer.forMerges()); merge != nil {
 			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
 		}
-	}
-	return nil
-}
-
-func (c *closing) checkpointDue(now time.Time, idle bool) bool {
-	const leastStall, longestCatchUp = 3 * time.Second, 30 * time.Second
-	if !idle {
-		return now.After(c.checkpointAt.Add(longestCatchUp))
-	}
-	// A full store may be waiting to free the closed windows, and seal nothing until it has.
-	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
-	// Catching up may have passed hours in little time. Two billers restart each other too often to find themselves level.
-	stale := (c.level.Load() || c.hasRival) && c.closer.Book().AsOf >= c.staleAt
-	return stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
-}
-
-// guardsClose reports whether the book should be saved now, before a window ends. That is needed if the transcript begins after
-// the last checkpoint, as a long window's does. Otherwise it only speeds a restart near the end, which is not worth
-// the writing with a standby, or with few events to bill again.
-func (c *closing) guardsClose() bool {
-	const perSandboxInShortWindows = 8 // events; a checkpoint before each such window would take much of the window
-	book := c.closer.Book()
-	if c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
-		return false
-	}
-	if since := c.recorder.Since(); c.last.Through() < since && since <= book.AsOf {
-		return true
-	}
-	if c.vigil.View().Others > 0 {
-		return false
-	}
-	stowed, held := book.Store().Stowed()
-	if !book.NearsEnd(book.Length - 1) { // the window is too short to have an eve
-		return book.Bytes() >= largeBook && c.unsavedEvents > perSandboxInShortWindows*uint64(stowed+held)
-	}
-	return book.IsEve(book.AsOf) && c.unsavedEvents > uint64(stowed+held)/4
-}
-
-func (c *closing) checkpoint() error {
-	book := c.closer.Book()
-	if c.standby != nil || c.unkept.windows > 0 && book.AsOf != c.unkept.through {
-		return nil
-	}
-	if book.AsOf < c.last.Through() || !book.Covers(&c.last.State) { // the last leader had come further
-		if c.unkept.windows+c.unkeptParts.windows > 0 {
-			return core.ErrOutdated
-		}
-		return nil
-	}
-	defer c.writer.labour.bill()()
-	began, awaited := time.Now(), c.unkept.windows+c.unkeptParts.windows > 0
-	c.atLeisure.Store(false)
-	checkpoint, written, err := c.closer.Checkpoint()
-	if err != nil {
-		return err
-	}
-	c.Log.Log(c.writer.ctx, levelOfStage(c.closer.Book().Bytes() >= largeBook, began), "made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
-	c.noteSaved(written)
-	c.last, c.unkept, c.unkeptParts, c.savingTook = checkpoint, unkept{}, unkept{}, time.Since(began)
-	c.poured.Store(0)
-	if c.writer.stageCheckpoint(checkpoint, awaited); awaited {
-		c.unkeptFor = 0
 	}
 	return nil
 }

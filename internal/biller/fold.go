@@ -25,6 +25,7 @@ type folding struct {
 	lives []uint64 // by slot; 0 until the cell has given a page
 	pacer pacer
 
+	onYield   func(bool) // see yieldToClose
 	announced bool       // the first window
 	yielded   event.Time // the end of the last window that yieldToClose has seen
 

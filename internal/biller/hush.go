@@ -17,32 +17,21 @@ const (
 	largeBook = 64 << 20
 )
 
-// isHushed reports whether a window is so near its end that any other work would delay its close.
-func (c *closing) isHushed(now time.Time, idle bool) bool {
-	const slowSlice = 8 * time.Second // two such, and the last slices, do not fit in the 25 s that are left
+// isHushed reports whether a window is so near its end that no other work should be begun.
+func (c *closing) isHushed(now time.Time) bool {
+	const lastSlices = 3 * time.Second
 	book, waited := c.closer.Book(), now.Sub(c.billedAt)
-	if book.IsEve(book.AsOf) && book.AsOf != book.AsOf.Window(c.window) {
-		return idle && c.billingTook > slowSlice && waited < 2*longestHush
+	nears := func(reached, end event.Time) bool {
+		return book.Bytes() >= largeBook && end.Sub(reached) < min(lastSlices, c.window/3)
 	}
 	if book.Ahead.Through > book.AsOf && waited < c.window+longestHush { // the next close is by tenant, and no slice comes before it
-		return leavesNoTime(book.Bytes(), min(event.Time(c.latest.Load()), book.Ahead.Through.Add(c.window)-1), c.window)
+		return nears(event.Time(c.latest.Load()), book.Ahead.Through.Add(c.window))
 	}
 	low, end := event.Time(c.low.Load()), book.AsOf.Window(c.window).Add(c.window)
-	if low < end.Add(c.window/3) { // the last slice may be being sealed
-		low = min(low, end-1)
-	}
-	return (book.NearsEnd(book.AsOf) || leavesNoTime(book.Bytes(), low, c.window)) && waited < longestHush
+	return (book.NearsEnd(book.AsOf) || nears(low, end) && low < end.Add(c.window/3)) && waited < longestHush
 }
 
-// leavesNoTime reports whether a checkpoint of so many bytes of sandboxes, begun at a time, and the slices that it would
-// hold up, would last until the window ends. The first third of a window is the best time that there is, so it always has time.
-func leavesNoTime(bytes int64, now event.Time, window time.Duration) bool {
-	const nanosPerByte, lastSlices = 6, 3 * time.Second
-	elapsed := now.Sub(now.Window(window))
-	return bytes >= largeBook && elapsed > window/3 && window-elapsed < time.Duration(bytes)*nanosPerByte+lastSlices
-}
-
-// yieldToClose stops the folding while a large book's window is billed and committed, since the next window's events would take a third
+// yieldToClose stops the folding and the state's streams while a large book's window is billed and committed, since the next window's events would take a third
 // of the cores and half of the link. Live usage is that much older meanwhile. A biller that is behind has no time to spare.
 func (s *folding) yieldToClose(ctx context.Context) {
 	const longest, step = 4 * time.Second, 5 * time.Millisecond
@@ -53,6 +42,8 @@ func (s *folding) yieldToClose(ctx context.Context) {
 	if s.yielded = end; s.BookBytes() < largeBook || s.Behind || s.Latest() > end.Add(longestHush) {
 		return
 	}
+	s.onYield(true)
+	defer s.onYield(false)
 	for until := time.Now().Add(min(longest, s.window/8)); event.Time(s.published.Load()) < end && time.Now().Before(until) && clock.Sleep(ctx, step); {
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// The book is saved after a close once the transcript is so many times its size, or that of largeBook.
 	// From so many on, the transcript is no longer written, which bounds the database.
 	booksToSave, mostBooks = 1, 3
+	// heldPerSaved is about how many bytes of a book's memory make one of its save.
+	heldPerSaved = 2
 )
 
 // saveBytes is about what a save at the window's end would write. A rush of new sandboxes is in the open slices before it is in the book.
@@ -64,9 +66,7 @@ func (c *closing) commitWindow(ctx context.Context, window *core.Window) error {
 	}
 	c.unkept.add(window)
 	c.tendTranscript() // so that the next window's is written during the save
-	c.pouring.Lock()
-	c.writer.trimTranscript()
-	c.pouring.Unlock()
+	c.trimTranscript()
 	if err := c.writer.commit(window, nil); err != nil {
 		return err
 	}
@@ -92,7 +92,10 @@ func (c *closing) saveUnkept(ctx context.Context) error {
 // in the next window. The start of a short window is the time at which a save is furthest from a close.
 func (c *closing) planSave() {
 	book, now := c.closer.Book(), time.Now()
-	soon := book.Bytes() >= largeBook && book.IsEve(book.AsOf) && c.checkpointAt.Before(now.Add(c.window))
+	if saving, _ := c.writer.isSaving(); !saving {
+		c.awaitWritten() // which times the next
+	}
+	soon := book.Bytes() >= largeBook && book.LastLegs(book.AsOf, 1) == book.AsOf && c.checkpointAt.Before(now.Add(c.window))
 	if (soon || c.hasPoured(booksToSave, c.bookBytes.Load())) && now.Before(c.checkpointAt) && !c.writer.hasStaged() {
 		c.checkpointAt = now
 	}
@@ -173,9 +176,20 @@ func (c *closing) tendTranscript() {
 		from = book.LastLegs(book.AsOf, 1)
 	}
 	c.recorder.SkipTo(from)
+	c.recorder.LimitLate(int(cmp.Or(c.bookCountsAs, max(c.bookBytes.Load(), largeBook)) / heldPerSaved))
 	if c.standby == nil && c.last != nil {
 		c.recorder.Supply(book.Store().NewFile)
+		if since := c.recorder.Since(); since > max(from, c.trimmedTo) { // it has given up a leg
+			c.trimmedTo = since
+			c.trimTranscript()
+		}
 	}
+}
+
+func (c *closing) trimTranscript() {
+	c.pouring.Lock()
+	defer c.pouring.Unlock()
+	c.writer.trimTranscript()
 }
 
 // pourTranscript gives the writer the transcript as it grows, so that little is left for a close. The closing stage

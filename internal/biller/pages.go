@@ -21,6 +21,24 @@ func (w *writer) forBook() history.Store {
 	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory), true}
 }
 
+// forSaves returns a store that keeps a save from running far ahead of the database.
+func (w *writer) forSaves() history.Store { return savingStore{w.forBook(), w} }
+
+type savingStore struct {
+	history.Store
+	w *writer
+}
+
+func (s savingStore) Put(pages []history.Page) error {
+	if err := s.w.update(s.w.ctx, func() bool { return s.w.state.passing < s.w.savingBytes() }, nil); err != nil {
+		return err
+	}
+	return s.Store.Put(pages)
+}
+
+// savingBytes is how much of a save may wait for the database. It is enough to keep all the streams busy.
+func (w *writer) savingBytes() int { return max(w.stagedBytes()/2, 16*leastBatch) }
+
 // forMerges returns a store that leaves most of the writer's queue to the closing stage.
 func (w *writer) forMerges() history.Store {
 	return pageStore{w, w.merges, 2 * leastBatch, 0, false}
@@ -93,12 +111,17 @@ func (s pageStore) Find(files, numbers []int64) ([]history.Page, error) {
 
 // read makes a request once the database has all of some files.
 func (s pageStore) read(files []int64, request func(history.Store) ([]history.Page, error)) ([]history.Page, error) {
-	if s.urgent {
-		s.mu.Lock()
-		s.state.hasten(files)
-		s.mu.Unlock()
+	s.mu.Lock()
+	hurries := s.urgent && s.state.hasten(files)
+	s.mu.Unlock()
+	var err error
+	await := func() { err = s.update(s.ctx, func() bool { return !s.state.hasAny(files) }, nil) }
+	if hurries {
+		s.hurrySaves(await)
+	} else {
+		await()
 	}
-	if err := s.update(s.ctx, func() bool { return !s.state.hasAny(files) }, nil); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return query(s.ctx, s.biller, func(ctx context.Context) ([]history.Page, error) { return request(s.db.Pages(ctx)) })

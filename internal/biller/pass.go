@@ -225,6 +225,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
 		intake.AbridgeFrom = since
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
+		folder.onYield = func(yields bool) { _ = w.update(writing, nil, func() { w.yielding = yields }) }
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}

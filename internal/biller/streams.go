@@ -12,7 +12,7 @@ import (
 
 // The writer's pages go to the database on several streams, beside the commits. The transcript goes first, since the next close waits
 // for it, unless a close waits for the state. Neither takes all the streams, and where there is only one they take turns.
-// While windows are committed, the state has one stream, and the next window's transcript none.
+// While windows are committed, the next window's transcript has no stream. A state that nothing waits for has one, or none during a large close.
 const (
 	transcriptStreams = 2 // that the state's pages never take
 	// transcriptTurns is how many batches of the transcript may go before a state that has no stream.
@@ -39,6 +39,7 @@ type pageQueue struct {
 	taken        []*queuedPage // by streams
 	streams      int           // that have some of those
 	inMemory     int           // the bytes of all its pages, but for those in a scratch file
+	passing      int           // the bytes of those that are history.Page.Passing
 	files        map[int64]int // how many pages it has of each
 }
 
@@ -50,6 +51,9 @@ func (q *pageQueue) add(page *queuedPage) {
 	q.waitingBytes += page.size()
 	q.inMemory += len(page.Data)
 	q.files[page.File]++
+	if page.Passing {
+		q.passing += page.size()
+	}
 }
 
 func (q *pageQueue) isEmpty() bool { return len(q.files) == 0 }
@@ -59,10 +63,10 @@ func (q *pageQueue) hasAny(files []int64) bool {
 	return slices.ContainsFunc(files, func(file int64) bool { return q.files[file] > 0 })
 }
 
-// hasten moves the pages of some files to the front, where a checkpoint may be many seconds ahead of them.
-func (q *pageQueue) hasten(files []int64) {
+// hasten moves the pages of some files to the front, where a checkpoint may be many seconds ahead of them. It reports whether there are any.
+func (q *pageQueue) hasten(files []int64) bool {
 	if !q.hasAny(files) {
-		return
+		return false
 	}
 	var first, rest []*queuedPage
 	for _, page := range q.waiting {
@@ -73,6 +77,7 @@ func (q *pageQueue) hasten(files []int64) {
 		}
 	}
 	q.waiting = append(first, rest...)
+	return true
 }
 
 // take gives a stream the first pages, up to the one that reaches so many bytes.
@@ -98,6 +103,9 @@ func (q *pageQueue) noteStored(batch []*queuedPage) {
 }
 
 func (q *pageQueue) forget(page *queuedPage) {
+	if page.Passing {
+		q.passing -= page.size()
+	}
 	q.inMemory -= len(page.Data)
 	if q.files[page.File]--; q.files[page.File] == 0 {
 		delete(q.files, page.File)
@@ -108,7 +116,9 @@ func (q *pageQueue) forget(page *queuedPage) {
 // dueQueue returns the queue that a free one of so many streams should serve, or nil.
 func (w *writer) dueQueue(streams int) *pageQueue {
 	state, transcript := &w.state, &w.transcript
-	stateIsDue := len(state.waiting) > 0 && state.streams == 0 || state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams && !w.closing
+	wanted := w.awaitsSave() || w.awaited || w.hurries > 0
+	stateIsDue := len(state.waiting) > 0 && state.streams == 0 && (wanted || !w.yielding) ||
+		state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams && (wanted || !w.yielding && !w.closing)
 	transcriptIsDue := len(transcript.waiting) > 0 && (!w.closing || transcript.waiting[0].awaited) && transcript.streams < max(streams-1, 1)
 	switch {
 	case stateIsDue && (!transcriptIsDue || w.awaitsSave() && !w.closing || state.streams == 0 && w.stateSkips >= transcriptTurns):
@@ -243,6 +253,27 @@ func (w *writer) takesTranscript(most int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.transcript.waitingBytes <= most && w.transcript.inMemory <= w.stagedBytes() && w.spool.size() < spoolPerMemory*int(w.Memory)
+}
+
+// hurrySaves keeps the state's streams from yielding to a close, while a function waits for them.
+func (w *writer) hurrySaves(wait func()) {
+	_ = w.update(w.ctx, nil, func() { w.hurries++ })
+	wait()
+	_ = w.update(w.ctx, nil, func() { w.hurries-- })
+}
+
+// awaitPages returns a function that waits until the database has all the pages of a checkpoint, which may be nil.
+func (w *writer) awaitPages(c *core.Checkpoint) func(context.Context) error {
+	if c == nil {
+		return nil
+	}
+	files, transcribed := c.State.Files(), w.awaitTranscript(c)
+	return func(ctx context.Context) error {
+		if err := w.update(ctx, func() bool { return !w.state.hasAny(files) }, nil); err != nil || transcribed == nil {
+			return err
+		}
+		return transcribed(ctx)
+	}
 }
 
 // awaitTranscript returns a function that waits until the database has the transcript of a checkpoint, which may be nil.

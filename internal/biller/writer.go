@@ -55,19 +55,21 @@ type writer struct {
 	keptThrough atomic.Int64                // the end of the last checkpoint
 
 	mu          sync.Mutex
-	changed     chan struct{}      // closed and replaced at each change of what follows
-	windows     []*core.Window     // until they are committed
-	lines       int                // their Weight
-	endings     []*core.Ending     // of each; nil for a part, or for one that waits for the book to be saved. See keep.go.
-	unnamed     []*core.Window     // those, and any that the database has without their names
-	checkpoints []queuedCheckpoint // until they are committed
-	tenants     [][]string         // likewise
+	changed     chan struct{}       // closed and replaced at each change of what follows
+	windows     []*core.Window      // until they are committed
+	lines       int                 // their Weight
+	endings     []*core.Ending      // of each; nil for a part, or for one that waits for the book to be saved. See keep.go.
+	unnamed     []*core.Window      // those, and any that the database has without their names
+	checkpoints []*queuedCheckpoint // until they are committed
+	tenants     [][]string          // likewise
 	transcript  pageQueue
 	poured      []pouredProgress     // see inherit.go
 	progress    *transcript.Progress // likewise
 	state       pageQueue
 	stateSkips  int // how many batches of the transcript have been taken since the last of the state
 	spool       spool
+	yielding    bool // whether a large book's close has the machine; see yieldToClose
+	hurries     int  // how many of the closing stage's tasks wait for the state's pages
 	closing     bool // whether windows are being committed
 	awaited     bool // whether the closing stage can do nothing until all is stored
 	hasClosed   bool // a window or a part
@@ -80,7 +82,9 @@ type queuedCheckpoint struct {
 	*core.Checkpoint
 	// follows is the last window that waited when the checkpoint was queued. The book has billed that one, and no later one.
 	follows *core.Window
-	awaited bool // by that one, or an earlier one
+	awaited bool  // by that one or an earlier one, or by a later one whose transcript begins with it
+	writing bool  // whether some of its pages are yet to be queued
+	failure error // to write them
 }
 
 func newWriter(ctx context.Context, p *pass, session *billdb.Session) *writer {
@@ -126,6 +130,9 @@ func (w *writer) update(ctx context.Context, ready func() bool, change func()) e
 func (w *writer) commit(window *core.Window, ending *core.Ending) error {
 	w.committing.Store(int64(window.End))
 	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
+		if n := len(w.checkpoints); n > 0 && ending != nil && len(w.windows) == 0 && ending.From() > event.Time(w.keptThrough.Load()) {
+			w.checkpoints[n-1].awaited = true
+		}
 		w.windows, w.unnamed = append(w.windows, window), append(w.unnamed, window)
 		w.lines, w.endings = w.lines+window.Weight(), append(w.endings, ending)
 	})
@@ -149,16 +156,20 @@ func (w *writer) hasWindows() bool {
 	return len(w.windows) > 0
 }
 
-// stageCheckpoint queues one whose pages have been queued.
-func (w *writer) stageCheckpoint(checkpoint *core.Checkpoint, awaited bool) {
+// stageCheckpoint queues one. It can be committed once end is called, which says that all its pages have been queued, or why not.
+func (w *writer) stageCheckpoint(checkpoint *core.Checkpoint, awaited bool) (end func(error)) {
 	w.labour.writing.advance()
+	queued := &queuedCheckpoint{Checkpoint: checkpoint, awaited: awaited, writing: true}
 	_ = w.update(w.ctx, nil, func() {
-		queued := queuedCheckpoint{Checkpoint: checkpoint, awaited: awaited}
 		if n := len(w.windows); n > 0 {
 			queued.follows = w.windows[n-1]
 		}
 		w.checkpoints = append(w.checkpoints, queued)
 	})
+	return func(err error) {
+		w.labour.writing.advance()
+		_ = w.update(w.ctx, nil, func() { queued.writing, queued.failure = err != nil, err })
+	}
 }
 
 func (w *writer) stageTenants(tenants []string) {
@@ -188,7 +199,7 @@ func (w *writer) isSaving() (saving, awaited bool) {
 
 // awaitsSave is called under the lock.
 func (w *writer) awaitsSave() bool {
-	return slices.ContainsFunc(w.checkpoints, func(c queuedCheckpoint) bool { return c.awaited })
+	return slices.ContainsFunc(w.checkpoints, func(c *queuedCheckpoint) bool { return c.awaited })
 }
 
 // finish has run return once the queues are empty.
@@ -235,6 +246,7 @@ func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
 		var write billdb.Write
 		var unnamed []*core.Window
 		var needsStreams, writes, finished bool
+		var failure error
 		sweep := w.sweepDue()
 		resting, wake := context.WithTimeout(ctx, time.Second) // to see whether a sweep has become due
 		err := w.update(resting, func() bool {
@@ -242,12 +254,17 @@ func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
 			needsStreams = !streaming && (!w.transcript.isEmpty() || !w.state.isEmpty())
 			writes = len(unnamed)+len(write.Tenants) > 0 || write.Checkpoint != nil
 			finished = w.finishing && w.isStored() && w.transcript.isEmpty()
-			return needsStreams || writes || finished || sweep
+			if len(w.checkpoints) > 0 {
+				failure = w.checkpoints[0].failure
+			}
+			return failure != nil || needsStreams || writes || finished || sweep
 		}, nil)
 		wake()
 		switch {
 		case err != nil:
 			err = context.Cause(ctx)
+		case failure != nil:
+			err = failure
 		case needsStreams:
 			err = w.ask(ctx, w.session.Touch)
 		case writes && (!sweep || time.Now().Before(w.overdueAt)):
@@ -277,12 +294,15 @@ func (w *writer) sweepDue() bool {
 }
 
 // next returns the next transaction, and the windows whose names go with it. A checkpoint comes with the windows that wait for it.
+// Their bills are staged beside its last pages.
 func (w *writer) next() (write billdb.Write, unnamed []*core.Window) {
 	write.Windows = w.readyWindows()
-	if len(w.checkpoints) > 0 && !w.state.hasAny(w.checkpoints[0].Files()) {
-		billed := w.windows[:slices.Index(w.windows, w.checkpoints[0].follows)+1]
-		if len(write.Windows) == 0 || len(billed) == 0 {
-			write.Windows, write.Checkpoint = billed, w.checkpoints[0].Checkpoint
+	if len(w.checkpoints) > 0 && !w.checkpoints[0].writing {
+		first := w.checkpoints[0]
+		billed := w.windows[:slices.Index(w.windows, first.follows)+1]
+		waiting := len(billed) > 0 && len(write.Windows) == 0
+		if waiting && w.state.waitingBytes <= w.savingBytes() || (waiting || len(billed) == 0) && !w.state.hasAny(first.Files()) {
+			write.Windows, write.Checkpoint = billed, first.Checkpoint
 		}
 	}
 	if len(write.Windows) == 0 && write.Checkpoint == nil && len(w.tenants) > 0 {
@@ -340,7 +360,7 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 	} else {
 		write.Checkpoint = w.checkpointAfter(len(write.Windows))
 	}
-	write.Await = untimed(w.awaitTranscript(write.Checkpoint))
+	write.Await = untimed(w.awaitPages(write.Checkpoint))
 	var furthest atomic.Int64 // of any try, so that a commit which fails again and again is no progress
 	base, began := w.session.Base(), time.Now()
 	_ = w.update(ctx, nil, func() { w.closing = len(write.Windows) > 0 })

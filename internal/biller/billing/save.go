@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
@@ -12,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -67,36 +70,80 @@ func (s *State) Files() []int64 {
 	return files
 }
 
-// Save writes the Book to its Pages, and returns what Load needs and how many bytes it wrote. The
-// State is good once all that was Put before it is durable.
-func (b *Book) Save() (saved State, written int64, err error) {
+// Snapshot is a Book as it was at one moment. Making one is quick, and it is written while the Book goes on.
+type Snapshot struct {
+	// State is what Load needs. It is good once Write has returned, and all that was Put before is durable.
+	State State
+
+	names     *ident.Names
+	sandboxes *state.Snapshot
+	totals    *totals         // with no ledger
+	ledger    *lines.Snapshot // nil if it is empty
+	giveBack  func()          // the numbers of the sets
+}
+
+// Snapshot returns one that must be written before the next is made.
+func (b *Book) Snapshot() (s *Snapshot, err error) {
 	release := b.Guard.Hold()
 	err = b.payThrough(b.totals, b.unfinished(), b.AsOf, b.AsOf)
 	release()
-	if err != nil {
-		return State{}, 0, err
+	if err = errors.Join(err, b.totals.ledger.Err()); err != nil {
+		return nil, err
 	}
-	ledger, ledgerBytes, err := b.saveLedger()
-	if err != nil {
-		return State{}, 0, err
+	s = &Snapshot{names: b.Names, totals: b.copyOfTotals()}
+	var ledger int64
+	if !b.totals.ledger.IsEmpty() {
+		ledger = b.store.NewFile()
+		if s.ledger, err = b.totals.ledger.Snapshot(); err != nil {
+			return nil, err
+		}
 	}
-	totals := b.appendTotals(nil)
 	defer b.Guard.Hold()()
-	b.Ledger = ledger
 	b.store.RaiseHorizon(b.AsOf, b.History)
 	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
-	b.File, written, err = b.store.Save(totals)
-	b.Runs, b.Merging = b.store.Runs, b.store.Merging
-	return b.State, written + ledgerBytes, errors.Join(err, b.Sets.Err())
+	if s.sandboxes, err = b.store.Snapshot(); err != nil {
+		return nil, err
+	}
+	b.File, b.Ledger, b.Runs, b.Merging = s.sandboxes.File, ledger, b.store.Runs, b.store.Merging
+	s.State, s.giveBack = b.State, b.Sets.Borrow()
+	return s, nil
 }
 
-func (b *Book) saveLedger() (file, written int64, err error) {
-	if b.totals.ledger.IsEmpty() {
-		return 0, 0, b.totals.ledger.Err()
+// Write adds the Snapshot to the Book's pages, once, and returns how many bytes that took. It may overlap with
+// any of the Book's methods but Snapshot and Discard.
+func (s *Snapshot) Write(pool spread.Pool, pages history.Store) (written int64, err error) {
+	defer s.giveBack()
+	defer s.sandboxes.Close()
+	totals := s.totals.append(nil, s.names)
+	if s.totals = nil; s.ledger != nil {
+		if written, err = s.ledger.Write(pool, pages, s.State.Ledger, s.names); err != nil {
+			return 0, err
+		}
 	}
-	file = b.store.NewFile()
-	written, err = b.totals.ledger.Save(b.Pages, file, b.Names)
-	return file, written, err
+	more, err := s.sandboxes.Write(pool, pages, totals)
+	return written + more, errors.Join(err, s.names.Sets.Err())
+}
+
+// Save makes a Snapshot and writes it.
+func (b *Book) Save() (saved State, written int64, err error) {
+	s, err := b.Snapshot()
+	if err != nil {
+		return State{}, 0, err
+	}
+	written, err = s.Write(b.pool, b.Pages)
+	return s.State, written, err
+}
+
+// copyOfTotals returns what totals.append needs.
+func (b *Book) copyOfTotals() *totals {
+	const nanosPerTenant = 20
+	t := b.totals
+	twin := &totals{Counts: t.Counts, unresolved: maps.Clone(t.unresolved), listed: maps.Clone(t.listed)}
+	_ = b.pool.Do(stripes, nanosPerTenant*stripes*len(t.stripes[0].lines), func(_, i int) error {
+		twin.stripes[i].lines = slices.Clone(t.stripes[i].lines)
+		return nil
+	})
+	return twin
 }
 
 // Load fills a new Book with a saved one.
@@ -117,10 +164,9 @@ func (b *Book) Load(saved State) error {
 	return b.store.Load(saved.File, b.readTotals)
 }
 
-func (b *Book) appendTotals(dst []byte) []byte {
-	t := b.totals
+func (t *totals) append(dst []byte, names *ident.Names) []byte {
 	appendAccount := func(a account) {
-		dst = varint.AppendSized(binary.AppendVarint(dst, int64(a.window)), b.Tenants.Value(a.tenant))
+		dst = varint.AppendSized(binary.AppendVarint(dst, int64(a.window)), names.Tenants.Value(a.tenant))
 	}
 	for _, count := range []int64{t.Lapsed, t.Ignored, t.Unsized} {
 		dst = binary.AppendVarint(dst, count)
@@ -132,7 +178,7 @@ func (b *Book) appendTotals(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(lines))
 	for i := range t.stripes {
 		for _, line := range t.stripes[i].lines {
-			dst = line.append(varint.AppendSized(dst, b.Tenants.Value(line.tenant)))
+			dst = line.append(varint.AppendSized(dst, names.Tenants.Value(line.tenant)))
 		}
 	}
 	dst = append(dst, 0, 0) // the counts of the adjustments and the meters that earlier releases kept here, and not in the ledger

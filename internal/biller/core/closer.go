@@ -242,6 +242,17 @@ func (c *Closer) Checkpoint() (saved *Checkpoint, written int64, err error) {
 	return saved, written, err
 }
 
+// Snapshot is Checkpoint, but leaves the writing to the caller. The checkpoint is good only after that.
+func (c *Closer) Snapshot() (*Checkpoint, *billing.Snapshot, error) {
+	saved := c.position()
+	snapshot, err := c.book.Snapshot()
+	if err != nil {
+		return nil, nil, err
+	}
+	saved.State = snapshot.State
+	return saved, snapshot, nil
+}
+
 // position returns all of a checkpoint but the book.
 func (c *Closer) position() *Checkpoint {
 	return &Checkpoint{

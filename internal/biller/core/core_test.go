@@ -41,6 +41,7 @@ type trial struct {
 	life        uint64
 	cells       [][]reader.Page
 	faults      float64             // the chance of a checkpoint, and of a kill, after each page
+	beside      bool                // whether those checkpoints are written while later pages are billed
 	forgets     bool                // whether the cells retain nothing for a second reading
 	files       []*os.File          // the scratch files that have been made
 	filing      sync.Mutex          // workers ask for files at once
@@ -118,7 +119,10 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 		}
 		left[slot] = left[slot][1:]
 		if x.r.Float64() < x.faults {
-			testkit.Check(x.T, b.Save())
+			testkit.Check(x.T, b.BeginSave())
+		}
+		if !x.beside || x.r.IntN(8) == 0 {
+			testkit.Check(x.T, b.EndSave())
 		}
 		if x.r.Float64() < kill {
 			return nil, nil

@@ -83,6 +83,9 @@ func (c *Closer) Ending(cut transcript.Cut, w *Window) (*Ending, []history.Page)
 	return e, cut.Pages
 }
 
+// From is the time that a checkpoint must have reached.
+func (e *Ending) From() event.Time { return e.from }
+
 // Files lists those that the Ending needs. It may be nil.
 func (e *Ending) Files() []int64 {
 	if e == nil {

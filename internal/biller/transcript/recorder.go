@@ -39,6 +39,10 @@ type Recorder struct {
 	next      int64      // the number for its next file, or 0
 	held      []heldPage // its later batches
 	bytes     int        // of those
+
+	mostLate int        // see LimitLate; 0 for no limit
+	lateLeg  event.Time // the end of the latest leg that has late events
+	late     int        // the bytes of their batches
 }
 
 type heldPage struct {
@@ -109,6 +113,7 @@ func (r *Recorder) Add(batches []billing.Batch) {
 		r.latest = max(r.latest, batches[i].Highest)
 		if batches[i].Abridged != nil && r.latest >= r.from {
 			r.hold(&batches[i])
+			r.countLate(&batches[i])
 		}
 	}
 	if r.bytes >= r.pourBytes && len(r.filled) == 0 {
@@ -131,6 +136,26 @@ func (r *Recorder) hold(b *billing.Batch) {
 		} else {
 			r.skipTo(r.held[0].latest + 1)
 		}
+	}
+}
+
+// LimitLate has it give up each leg whose late events take more than so many bytes, as when hosts return at the cutoff.
+// The rest of that leg is then not even abridged.
+func (r *Recorder) LimitLate(bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mostLate = bytes
+}
+
+func (r *Recorder) countLate(b *billing.Batch) {
+	if len(b.Delays) == 0 || r.mostLate == 0 {
+		return
+	}
+	if leg := r.endOfLeg(b.Highest); leg > r.lateLeg {
+		r.lateLeg, r.late = leg, 0
+	}
+	if r.late += len(b.Abridged); r.late > r.mostLate {
+		r.skipTo(r.lateLeg)
 	}
 }
 

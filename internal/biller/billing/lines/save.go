@@ -3,12 +3,14 @@ package lines
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -27,12 +29,28 @@ func (l *Ledger) IsEmpty() bool {
 	return true
 }
 
-// Save writes the Ledger as a file, and returns how many bytes that took.
-func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (int64, error) {
+// Snapshot is a Ledger's lines as they were at one moment.
+type Snapshot struct {
+	stripes [Stripes]stripe // with only what visit needs
+	weight  int
+}
+
+// Snapshot copies the Ledger's tables. Its runs never change.
+func (l *Ledger) Snapshot() (*Snapshot, error) {
+	const visitsPerCopy = 50
+	s := &Snapshot{weight: l.Weight()}
+	_ = l.room.Pool.Do(Stripes, s.weight/visitsPerCopy, func(_, i int) error {
+		from := &l.stripes[i]
+		s.stripes[i].table = table{dictionary: from.dictionary, cells: slices.Clone(from.cells), large: maps.Clone(from.large)}
+		s.stripes[i].runs = slices.Clone(from.runs)
+		return nil
+	})
+	return s, l.Err()
+}
+
+// Write writes the lines as a file, once, and returns how many bytes that took. It may overlap with the Ledger's methods.
+func (s *Snapshot) Write(pool spread.Pool, pages history.Store, file int64, names *ident.Names) (int64, error) {
 	const pageBytes = 1 << 20
-	if err := l.Err(); err != nil {
-		return 0, err
-	}
 	var numbers, written atomic.Int64
 	put := func(content []byte, atLeast int64) error {
 		number := numbers.Add(1) - 1
@@ -41,11 +59,11 @@ func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (int6
 		written.Add(int64(len(page.Data)))
 		return pages.Put([]history.Page{page})
 	}
-	rests := make([][]byte, max(l.room.Pool.Workers, 1)) // what each worker has yet to put
-	err := l.room.Pool.Do(Stripes, l.Weight(), func(worker, i int) error {
+	rests := make([][]byte, max(pool.Workers, 1)) // what each worker has yet to put
+	err := pool.Do(Stripes, s.weight, func(worker, i int) error {
 		content := rests[worker]
-		defer func() { rests[worker] = content }()
-		return l.stripes[i].visit(func(e *entry) error {
+		defer func() { rests[worker], s.stripes[i].table = content, table{} }()
+		return s.stripes[i].visit(func(e *entry) error {
 			content = binary.AppendVarint(content, int64(e.Window))
 			content = e.Append(varint.AppendSized(content, names.Tenants.Value(e.Tenant)))
 			if len(content) < pageBytes {
@@ -63,7 +81,7 @@ func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (int6
 	return written.Load(), err
 }
 
-// Load adds to the Ledger what Save wrote.
+// Load adds to the Ledger what a Snapshot wrote.
 func (l *Ledger) Load(pages history.Store, file int64, names *ident.Names) error {
 	return history.EachPage(pages, file, l.room.Pool, func(content []byte) error {
 		clerk := Clerk{Ledger: l}

@@ -44,7 +44,7 @@ func FuzzSavedLedger(f *testing.F) {
 	clerk.AddMeter(account, `{"region":"eu"}`, "tokens", wide.Sum{7, 1})
 	clerk.AddTime(account, "", "\x03gpu\x10", &lines.Time{{1}, {2}, {3}})
 	clerk.Flush()
-	testkit.Must(clerk.Ledger.Save(pages, 1, names))
+	testkit.Must(testkit.Must(clerk.Ledger.Snapshot()).Write(room.Pool, pages, 1, names))
 	_, content, err := testkit.Must(pages.Scan(1, 0, 1))[0].Open()
 	testkit.Check(f, err)
 	f.Add(content)
@@ -56,7 +56,7 @@ func FuzzSavedLedger(f *testing.F) {
 			return
 		}
 		testkit.Check(t, err)
-		testkit.Must(ledger.Save(pages, 2, names))
+		testkit.Must(testkit.Must(ledger.Snapshot()).Write(room.Pool, pages, 2, names))
 		testkit.Check(t, again.Load(pages, 2, names))
 		if got, want := finished(again, names), finished(ledger, names); !slices.Equal(got, want) {
 			t.Fatalf("the rows %q come back as %q", want, got)

@@ -27,7 +27,7 @@ type Forgetting struct {
 	Collected bool `json:"collected,omitzero"`
 }
 
-// RaiseHorizon has the lives that ended so long before now forgotten, after the Save that must come next. It raises
+// RaiseHorizon has the lives that ended so long before now forgotten, after the Snapshot that must come next. It raises
 // the horizon only by a quarter of that length or more, since the whole archive is then rewritten. A length of 0
 // forgets nothing more.
 func (st *Store) RaiseHorizon(now event.Time, length time.Duration) {
@@ -53,7 +53,7 @@ func (st *Store) planForgetting(pages history.Store) *sieve {
 // sieve takes ended lives out of records. It shares nothing with the Store, which goes on billing.
 type sieve struct {
 	horizon    event.Time
-	checkpoint int64  // a file that Save wrote since the horizon was raised
+	checkpoint int64  // the file of a Snapshot made since the horizon was raised
 	codec      *Store // numbers the hosts and sets of decoded steps
 	judge      rules.Judge
 	// unarchived has the place of each sandbox's first step that the archive lacks, if that is before the horizon.

@@ -3,11 +3,14 @@ package state
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -28,109 +31,151 @@ const (
 	parts
 )
 
-// Save writes the sandboxes and the Book's encoded totals as a new file, and returns that and its bytes.
-func (st *Store) Save(totals []byte) (file, written int64, err error) {
-	if err := st.archive(st.Guard.Beside); err != nil {
-		return 0, 0, err
-	}
-	file = st.NewFile()
-	st.lastSaved = file
-	err = st.Guard.Beside(func() (err error) {
-		written, err = st.writeParts(file, totals)
-		return err
-	})
-	st.Measure()
-	return file, written, err
+// Snapshot is a Store's sandboxes as they were at one moment.
+type Snapshot struct {
+	File int64
+
+	store   *Store // only for its encoding
+	images  [ident.Shards]image
+	copies  copies
+	unnamed []byte // that part
+	lasts   []int  // the last part of each page
 }
 
-func (st *Store) writeParts(file int64, totals []byte) (written int64, err error) {
+// Snapshot archives the retired sandboxes, and begins a new file with the others. The last Snapshot must have been
+// written, and the numbers of the sets must stay borrowed until this one has.
+func (st *Store) Snapshot() (*Snapshot, error) {
 	const bytesPerPage = 1 << 20
-	var bounds []int // the last part of each page
+	if err := st.archive(st.Guard.Beside); err != nil {
+		return nil, err
+	}
+	st.Measure()
+	s := &Snapshot{File: st.NewFile(), store: st}
+	st.lastSaved, s.copies.budget = s.File, st.Budget
 	bytes := 0
-	for part := range totalsPart {
-		if bytes += st.shardAt(part).savedBytes(); bytes >= bytesPerPage {
-			bounds = append(bounds, part)
-			bytes = 0
+	for part := range st.Shards {
+		sh, m := &st.Shards[part], &s.images[part]
+		sh.image, m.shard, m.copies = m, sh, &s.copies
+		if bytes += sh.savedBytes(); bytes >= bytesPerPage {
+			s.lasts, bytes = append(s.lasts, part), 0
 		}
 	}
-	bounds = append(bounds, totalsPart)
-	// A few pages at a time, so that they need little memory. Each uses the room of an earlier one, or a large book would make gigabytes of garbage.
-	rooms := make([]pageRoom, st.Pool.Workers)
-	for at := 0; at < len(bounds); at += st.Pool.Workers {
-		pages := make([]history.Page, min(st.Pool.Workers, len(bounds)-at))
-		err := st.Pool.All(len(pages), func(_, i int) (err error) {
-			first := 0
-			if at+i > 0 {
-				first = bounds[at+i-1] + 1
-			}
-			pages[i], err = st.page(&rooms[i], file, first, bounds[at+i], totals)
-			pages[i].Passing = true
-			return err
-		})
+	s.lasts = append(s.lasts, totalsPart)
+	if st.Unnamed.Len() > 0 || st.Unnamed.abandoned != nil {
+		s.unnamed = st.appendShard(nil, &st.Unnamed)
+	}
+	return s, nil
+}
+
+// Write writes the file, with the Book's encoded totals, and returns its bytes. It may overlap with the Store's methods.
+func (s *Snapshot) Write(pool spread.Pool, pages history.Store, totals []byte) (int64, error) {
+	var written atomic.Int64
+	rooms := make([]pageRoom, max(pool.Workers, 1)) // or a large book would make gigabytes of garbage
+	err := pool.All(len(s.lasts), func(worker, i int) error {
+		first := 0
+		if i > 0 {
+			first = s.lasts[i-1] + 1
+		}
+		page, err := s.page(&rooms[worker], first, s.lasts[i], totals)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		for _, page := range pages {
-			written += int64(len(page.Data))
-		}
-		if err := st.Pages.Put(pages); err != nil {
-			return 0, err
-		}
+		page.Passing = true
+		written.Add(int64(len(page.Data)))
+		return pages.Put([]history.Page{page})
+	})
+	return written.Load(), err
+}
+
+// Close follows Write, or takes its place.
+func (s *Snapshot) Close() {
+	for i := range s.images {
+		s.images[i].drop()
 	}
-	return written, nil
+	if s.copies.file != nil {
+		_ = s.copies.file.Close() // nothing in it matters any more
+	}
+	s.unnamed = nil
 }
 
 // savedBytes is about what a shard takes in a page.
 func (sh *Shard) savedBytes() int { return int(sh.HeldBytes()) + sh.stowed.packed }
 
-type pageRoom struct{ content, part []byte }
+type pageRoom struct {
+	content, part []byte
+	encoder
+}
 
 // page encodes some consecutive parts.
-func (st *Store) page(kept *pageRoom, file int64, first, last int, totals []byte) (history.Page, error) {
-	content, room := kept.content[:0], kept.part
-	defer func() { kept.content, kept.part = content, room }()
-	for part := first; part <= last; part++ {
-		if part == totalsPart {
-			room = append(room[:0], totals...)
-		} else if sh := st.shardAt(part); sh.stowed.count > 0 {
-			twin := sh.Clone()
-			if err := st.Fetch(twin); err != nil {
+func (s *Snapshot) page(room *pageRoom, first, last int, totals []byte) (_ history.Page, err error) {
+	room.content, room.Store = room.content[:0], s.store
+	for number := first; number <= last; number++ {
+		part := totals
+		if number == unnamedPart {
+			part = s.unnamed
+		} else if number < unnamedPart {
+			if room.part, err = s.images[number].appendTo(room.part[:0], &room.encoder); err != nil {
 				return history.Page{}, err
 			}
-			room = st.appendShard(room[:0], twin)
-		} else if sh.Len() > 0 || sh.abandoned != nil {
-			room = st.appendShard(room[:0], sh)
-		} else {
-			continue
+			part = room.part
 		}
-		content = varint.AppendSized(binary.AppendUvarint(content, uint64(part)), room)
+		if len(part) > 0 {
+			room.content = varint.AppendSized(binary.AppendUvarint(room.content, uint64(number)), part)
+		}
 	}
 	if last == totalsPart {
-		return history.NewPage(file, int64(first), history.End, content), nil
+		return history.NewPage(s.File, int64(first), history.End, room.content), nil
 	}
-	return history.NewPage(file, int64(first), int64(last), content), nil
+	return history.NewPage(s.File, int64(first), int64(last), room.content), nil
 }
 
 func (st *Store) appendShard(dst []byte, sh *Shard) []byte {
-	var steps []rules.Step
-	var list []byte
-	dst = slices.Grow(dst, sh.savedBytes())
-	if sh.abandoned == nil {
-		dst = append(dst, 0)
-	} else {
-		dst = varint.AppendSized(dst, sh.abandoned[:])
-	}
-	dst = binary.AppendUvarint(dst, uint64(sh.Len()))
+	e := encoder{Store: st}
+	dst = appendShardHead(slices.Grow(dst, sh.savedBytes()), sh.abandoned, sh.Len())
 	for sb := range sh.all {
-		dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1)
-		dst = binary.AppendUvarint(dst, uint64(sb.Horizon))
-		dst = binary.AppendUvarint(dst, uint64(sb.Due))
-		dst = varint.AppendSized(dst, sb.Older())
-		steps = sb.AppendSteps(steps[:0])
-		list = st.EncodeSteps(list[:0], steps, 0)
-		dst = AppendRecord(dst, &sb.Key, st.Tenants.Value(sb.Tenant), sb.Name(), list)
+		dst = e.appendSandbox(dst, sb)
 	}
 	return dst
+}
+
+func appendShardHead(dst []byte, abandoned *[abandonedBytes]byte, count int) []byte {
+	if abandoned == nil {
+		dst = append(dst, 0)
+	} else {
+		dst = varint.AppendSized(dst, abandoned[:])
+	}
+	return binary.AppendUvarint(dst, uint64(count))
+}
+
+// encoder is scratch space for giving sandboxes their saved form.
+type encoder struct {
+	*Store
+	sandbox Sandbox
+	steps   []rules.Step
+	list    []byte
+}
+
+// appendPacked encodes a few sandboxes, whose tenants' names it fetches together.
+func (e *encoder) appendPacked(dst []byte, some []Packed) []byte {
+	tenants := e.Tenants.All()
+	for _, p := range some {
+		warm.Name(tenants[p.Tenant()])
+	}
+	for _, p := range some {
+		e.sandbox.unpack(p)
+		dst = e.appendSandbox(dst, &e.sandbox)
+	}
+	return dst
+}
+
+func (e *encoder) appendSandbox(dst []byte, sb *Sandbox) []byte {
+	dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1)
+	dst = binary.AppendUvarint(dst, uint64(sb.Horizon))
+	dst = binary.AppendUvarint(dst, uint64(sb.Due))
+	dst = varint.AppendSized(dst, sb.Older())
+	e.steps = sb.AppendSteps(e.steps[:0])
+	e.list = e.EncodeSteps(e.list[:0], e.steps, 0)
+	return AppendRecord(dst, &sb.Key, e.Tenants.Value(sb.Tenant), sb.Name(), e.list)
 }
 
 func bit(set bool) byte {
@@ -196,7 +241,7 @@ func (st *Store) readShard(r *varint.Reader, add func(sb *Sandbox, tenant string
 	return abandoned
 }
 
-// Load fills a new Store from a file that Save wrote, and has a function read the totals.
+// Load fills a new Store from the file of a Snapshot, and has a function read the totals.
 func (st *Store) Load(file int64, readTotals func(*varint.Reader)) error {
 	defer st.Measure()
 	return st.eachPart(file, func(part int, r *varint.Reader) error {

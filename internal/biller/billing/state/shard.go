@@ -23,7 +23,8 @@ type Shard struct {
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
 	// for those can a claim be a repeat, so other claims need not ask the archive. Nil if empty.
 	abandoned *[abandonedBytes]byte
-	Unnamed   bool // whether it is Book.unnamed
+	image     *image // of the last Snapshot, until the shard next changes
+	Unnamed   bool   // whether it is Book.unnamed
 }
 
 // Sandbox is a name's recent steps, and what the rules last made of them.
@@ -146,6 +147,7 @@ func (sh *Shard) Len() int { return len(sh.entries) + len(sh.Sandboxes) }
 
 // Add keeps a copy of a sandbox.
 func (sh *Shard) Add(sb *Sandbox) {
+	sh.preserve()
 	if sh.Unnamed {
 		sh.Sandboxes = append(sh.Sandboxes, sb.Clone())
 		return
@@ -248,6 +250,7 @@ func bloomBits(k *ident.Key) (bits [4]uint16) {
 
 // Abandon notes that a sandbox has been put away with a stay still open.
 func (sh *Shard) Abandon(k *ident.Key) {
+	sh.preserve()
 	if sh.abandoned == nil {
 		sh.abandoned = new([abandonedBytes]byte)
 	}

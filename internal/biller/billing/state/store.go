@@ -25,7 +25,7 @@ type Store struct {
 
 	Forgetting Forgetting
 	Sifting    int64 // the saved Book that a Merge is reading, or 0
-	lastSaved  int64 // the file of this Store's last Save
+	lastSaved  int64 // the file of this Store's last Snapshot
 	mayForget  bool  // whether this biller's own setting allows the horizon
 
 	// HasStowed is set whenever sandboxes go to a scratch file. They come back from there with Prepaid false.
@@ -77,6 +77,7 @@ func (st *Store) shardAt(part int) *Shard {
 // ClearPrepaid makes Prepaid false for every sandbox.
 func (st *Store) ClearPrepaid() {
 	for i := range st.Shards {
+		st.Shards[i].preserve()
 		st.Shards[i].clearPrepaid()
 	}
 }

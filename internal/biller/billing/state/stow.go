@@ -69,20 +69,40 @@ func (st *Store) Fit(sh *Shard, had int64) error {
 	return nil
 }
 
-// Fetch brings all of a shard's sandboxes into memory. It leaves the file as it is, so it can be used on a clone.
+// read fills a buffer with the scratch file, if that is in use.
+func (s *stowage) read(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if n, err := s.file.ReadAt(data, 0); n < len(data) {
+		return stowError(err)
+	}
+	return nil
+}
+
+// openStowed checks what read has given, and returns a reader of the shard.
+func openStowed(data []byte) (varint.Reader, error) {
+	body, ok := crc.Open(data)
+	if !ok {
+		return varint.Reader{}, stowError(errors.New("its checksum is wrong"))
+	}
+	return varint.NewReader(body), nil
+}
+
+// Fetch brings all of a shard's sandboxes into memory, and must come before they are changed. It leaves the file as it is,
+// so it can be used on a clone.
 func (st *Store) Fetch(sh *Shard) error {
-	if sh.stowed.count == 0 {
+	if sh.preserve(); sh.stowed.count == 0 {
 		return nil
 	}
 	data := make([]byte, sh.stowed.bytes)
-	if n, err := sh.stowed.file.ReadAt(data, 0); n < len(data) {
-		return stowError(err)
+	if err := sh.stowed.read(data); err != nil {
+		return err
 	}
-	body, ok := crc.Open(data)
-	if !ok {
-		return stowError(errors.New("its checksum is wrong"))
+	r, err := openStowed(data)
+	if err != nil {
+		return err
 	}
-	r := varint.NewReader(body)
 	if st.fillShard(sh, &r); !r.Done() {
 		return stowError(ErrMalformed)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -226,6 +227,7 @@ type Biller struct {
 	awaited  *core.Window         // the part that a standby has billed and the database lacks
 	recorder *transcript.Recorder // if the DB has Transcripts
 	lives    []uint64             // for that
+	saving   func() error         // writes and commits the snapshot that BeginSave has made; or nil
 }
 
 // Start loads the last checkpoint. It sets the Pages, Billed and Posted of config. Each cell must then be
@@ -353,8 +355,16 @@ func (b *Biller) billSealed() (err error) {
 
 // Save merges what the archive needs merged, and commits a checkpoint if a slice has ever been closed.
 func (b *Biller) Save() error {
-	if b.Book().AsOf == event.Unset || b.Book().AsOf < b.db.last().Through() {
-		return nil
+	if err := b.BeginSave(); err != nil {
+		return err
+	}
+	return b.EndSave()
+}
+
+// BeginSave is Save, but nothing of its snapshot is written until EndSave, or the next save. Billing may go on meanwhile.
+func (b *Biller) BeginSave() error {
+	if err := b.EndSave(); err != nil || b.Book().AsOf == event.Unset || b.Book().AsOf < b.db.last().Through() {
+		return err
 	}
 	if merge := b.Book().Store().PlanMerge(b.db); merge != nil {
 		if err := merge.Run(); err != nil {
@@ -362,9 +372,25 @@ func (b *Biller) Save() error {
 		}
 		b.Book().Store().FinishMerge(merge)
 	}
-	checkpoint, _, err := b.Checkpoint()
-	if err == nil {
-		b.db.keep(checkpoint)
+	checkpoint, snapshot, err := b.Snapshot()
+	if err != nil {
+		return err
 	}
-	return err
+	b.saving = func() error {
+		_, err := snapshot.Write(spread.Pool{Run: b.Spread, Workers: b.Workers}, b.db)
+		if err == nil {
+			b.db.keep(b.db.last().Replaced(checkpoint))
+		}
+		return err
+	}
+	return nil
+}
+
+// EndSave finishes what BeginSave has begun, if anything.
+func (b *Biller) EndSave() error {
+	saving := b.saving
+	if b.saving = nil; saving == nil {
+		return nil
+	}
+	return saving()
 }
