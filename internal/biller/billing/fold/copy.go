@@ -9,18 +9,9 @@ import (
 // Copy returns the open slices from start to the end of its window, as they are now. A slice must
 // begin at start.
 func (f *Folder) Copy(start event.Time) (copies []*Slice) {
-	const nanosPerTrack = 60
 	defer f.Guard.Hold()()
 	end := f.config.windowOf(start) + f.config.Length
-	due := slices.DeleteFunc(slices.Clone(f.all), func(p *producer) bool { return p.oldest >= end })
-	nanos := 0
-	for _, p := range due {
-		nanos += len(p.tracks) * nanosPerTrack
-	}
-	_ = f.Guard.Tasks(f.config.Pool, len(due), nanos, func(worker, i int) error {
-		f.workers[worker].flush(due[i], end)
-		return nil
-	})
+	f.flushAll(end, func(p *producer) bool { return p.oldest < end })
 	for grain := start; grain < end; grain = f.slicer.next(grain) {
 		segments := f.segmentsOf(grain)
 		if len(segments) == 0 && grain > start {

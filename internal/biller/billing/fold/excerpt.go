@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // Queue is the sealed slices from some slice on, with all that are sealed later. It keeps them in memory.
@@ -126,6 +127,7 @@ func (f *Folder) copyOpen(wanted *tags.Wanted, start, end event.Time) (open []*E
 		}
 		var record []byte
 		for i := task; i < len(f.all); i += len(f.workers) {
+			warmTags(f.all[i:], len(f.workers))
 			f.all[i].eachTrack(wanted, func(t *track) {
 				if at, isOpen := slices.BinarySearch(starts, t.slice); isOpen {
 					record = t.record(record[:0], f.all[i], t.body.in(f.all[i].text))
@@ -136,6 +138,17 @@ func (f *Folder) copyOpen(wanted *tags.Wanted, start, end event.Time) (open []*E
 		return nil
 	})
 	return open
+}
+
+// warmTags prepares for eachTrack with some later producers, which are so many places apart.
+func warmTags(next []*producer, apart int) {
+	const ahead, smallHost = 4, 512
+	if 2*ahead*apart < len(next) {
+		prefetch.Value(next[2*ahead*apart])
+		p := next[ahead*apart]
+		prefetch.Slice(p.tags[:min(len(p.tags), smallHost)])
+		prefetch.Slice(p.open[:min(len(p.open), 1)])
+	}
 }
 
 func (p *producer) eachTrack(wanted *tags.Wanted, visit func(*track)) {

@@ -72,12 +72,11 @@ type Folder struct {
 	// AbridgeFrom has Fold abridge each producer's batches, once that has had an event from this time on.
 	AbridgeFrom event.Time
 
-	config       Config
-	from         event.Time // the Book was loaded with all before this
-	sealed       event.Time
-	slicer       slicer
-	producers    map[producerKey]*producer
-	all          []*producer
+	config Config
+	from   event.Time // the Book was loaded with all before this
+	sealed event.Time
+	slicer slicer
+	producers
 	spanned      []*producer // those that have spans
 	workers      []*folder
 	closedBefore [][]Progress // by cell; see Recovered
@@ -115,7 +114,8 @@ type Config struct {
 
 // New returns a Folder that passes over the events before a time.
 func New(config Config, from event.Time) *Folder {
-	f := &Folder{AbridgeFrom: event.MaxTime + 1, config: config, from: from, sealed: from, producers: map[producerKey]*producer{}}
+	f := &Folder{AbridgeFrom: event.MaxTime + 1, config: config, from: from, sealed: from}
+	f.producers.reindex()
 	f.slicer = slicer{Grid: config.Grid, low: from, cuts: []event.Time{from}, owners: map[event.Time]event.Time{}}
 	f.queueEnd = new(Queue)
 	f.unbilled.Store(f.queueEnd)
@@ -130,13 +130,8 @@ func New(config Config, from event.Time) *Folder {
 // those windows billed, so the retry of a meter from then may be billed again, and is listed.
 func (f *Folder) Recovered(cell int, closed []Progress) { f.closedBefore[cell] = closed }
 
-type producerKey struct {
-	cell int
-	event.Producer
-}
-
 type producer struct {
-	producerKey
+	lane
 	host   uint32
 	digest event.DigestKey
 	latest event.Time // the start of the last grain that it has had an event in
@@ -153,10 +148,7 @@ type producer struct {
 	trail      *trail.Trail // nil until it is needed
 	disorderly bool         // whether one of its events has been placed before an earlier one of the same sandbox
 
-	queued, lastQueued *Batch // its part of the present Fold
-	weight             int    // of those
-	isSpanned          bool   // whether Folder.spanned has it
-	spans              []span // since the last call of Spans
+	spans []span // since the last call of Spans
 }
 
 // folder is one worker's scratch space, and its share of the open slices.
@@ -221,14 +213,13 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 }
 
 func (f *Folder) producer(key producerKey) *producer {
-	p := f.producers[key]
+	p := f.producers.find(key)
 	if p == nil {
 		key.Host = strings.Clone(key.Host)
 		host := f.config.HostNumber(rules.Host{Cell: key.cell, Name: key.Host})
-		p = &producer{producerKey: key, host: host, digest: key.DigestKey(), oldest: event.MaxTime}
+		p = &producer{lane: lane{producerKey: key}, host: host, digest: key.DigestKey(), oldest: event.MaxTime}
 		p.index.Reset(0)
-		f.producers[key] = p
-		f.all = append(f.all, p)
+		f.producers.add(p)
 	}
 	return p
 }

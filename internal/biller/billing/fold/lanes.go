@@ -3,6 +3,7 @@ package fold
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
@@ -12,22 +13,33 @@ import (
 // Each producer is a lane: one worker folds all of its batches of a Fold, and shares nothing of it with another. A fleet
 // of 100,000 hosts has five events in a batch, so nothing here may cost much for each batch.
 
+// lane is what handing a batch to its producer needs of that. It is one line of the cache.
+type lane struct {
+	producerKey
+	queued, lastQueued *Batch // its part of the present Fold
+	weight             int    // of those
+	isSpanned          bool   // whether Folder.spanned has it
+}
+
+// warmLane fetches the lane of a producer, which may be nil. Taking its address in the usual way would read it.
+func (p *producer) warmLane() { prefetch.Value((*lane)(unsafe.Pointer(p))) }
+
 // lightPerTask producers with few events are folded together, so that they wait for memory together.
 const lightPerTask = 16
 
 // enqueue gives each batch to its producer. It returns those producers, and about how many nanoseconds they will take.
 func (f *Folder) enqueue(batches []Batch) (producers []*producer, total int) {
-	const nanosPerEvent, nanosPerShape, nanosPerBatch, perTask = 5, 200, 400, 256
+	const nanosPerEvent, nanosPerShape, nanosPerBatch, perTask = 5, 200, 400, 4 * warm.Together
 	owners := make([]*producer, len(batches))
 	_ = f.config.Pool.Do((len(batches)+perTask-1)/perTask, len(batches)*nanosPerBatch, func(_, task int) error {
-		for i := task * perTask; i < min((task+1)*perTask, len(batches)); i++ {
-			owners[i] = f.producers[producerKey{batches[i].Cell, batches[i].Producer}]
+		for i, end := task*perTask, min((task+1)*perTask, len(batches)); i < end; i += warm.Together {
+			f.producers.findOwners(batches[i:min(i+warm.Together, end)], owners[i:])
 		}
 		return nil
 	})
 	for i, p := range owners {
-		for next := i; i%warm.Together == 0 && next < min(i+warm.Together, len(owners)); next++ {
-			prefetch.Value(owners[next])
+		if ahead := i + warm.Together/4; ahead < len(owners) {
+			owners[ahead].warmLane()
 		}
 		batch := &batches[i]
 		if p == nil {

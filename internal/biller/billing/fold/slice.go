@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // slicer decides where slices begin. Near the watermark each grain is a slice, so that little is
@@ -100,25 +101,13 @@ type Slice struct {
 // Seal takes out the slice that begins at start, or returns nil if the lowest watermark has not
 // reached its end. Slices are sealed in order, none left out.
 func (f *Folder) Seal(start, low event.Time) *Slice {
-	const nanosPerTrack = 60
 	end, ok := f.slicer.take(start, low)
 	if !ok {
 		return nil
 	}
 	defer f.Guard.Hold()()
 	f.forgetProducers(end)
-	var due []*producer
-	nanos := 0
-	for _, p := range f.all {
-		if p.oldest < end || len(p.tracks) > 0 && f.silent(p, end) {
-			due = append(due, p)
-			nanos += len(p.tracks) * nanosPerTrack
-		}
-	}
-	_ = f.Guard.Tasks(f.config.Pool, len(due), nanos, func(worker, i int) error {
-		f.workers[worker].flush(due[i], end)
-		return nil
-	})
+	f.flushAll(end, func(p *producer) bool { return p.oldest < end || len(p.tracks) > 0 && f.silent(p, end) })
 	slice := &Slice{Start: start, End: end, Tallies: make([]event.Tally, f.config.Cells), folder: f, later: new(Queue)}
 	for _, w := range f.workers {
 		if d := w.drafts[start]; d != nil {
@@ -144,14 +133,13 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 
 // forgetProducers drops the producers that have no track, and have been silent for an hour before a time.
 func (f *Folder) forgetProducers(now event.Time) {
-	f.all = slices.DeleteFunc(f.all, func(p *producer) bool {
+	f.producers.drop(func(p *producer) bool {
 		if len(p.tracks) > 0 || !f.silent(p, now) {
 			return false
 		}
 		if p.trail != nil {
 			f.config.Trails.Forget(p.journal())
 		}
-		delete(f.producers, p.producerKey)
 		f.workers[0].bytes -= p.counted
 		return true
 	})
@@ -160,6 +148,42 @@ func (f *Folder) forgetProducers(now event.Time) {
 // silent reports whether a producer has had no event for long before a time.
 func (f *Folder) silent(p *producer, now event.Time) bool {
 	return p.latest+f.config.grain+rules.AssumedLease < now
+}
+
+// flushAll flushes the producers that are due. Small ones share a task, and so wait for memory together.
+func (f *Folder) flushAll(end event.Time, isDue func(*producer) bool) {
+	const nanosPerTrack, tracksPerTask, tracksPerProducer = 60, 2048, 32
+	var due []*producer
+	starts, tracks, inTask := []int{0}, 0, 0
+	for _, p := range f.all {
+		if !isDue(p) {
+			continue
+		}
+		if inTask >= tracksPerTask {
+			starts, inTask = append(starts, len(due)), 0
+		}
+		due, tracks, inTask = append(due, p), tracks+len(p.tracks), inTask+len(p.tracks)+tracksPerProducer
+	}
+	starts = append(starts, len(due))
+	_ = f.Guard.Tasks(f.config.Pool, len(starts)-1, tracks*nanosPerTrack, func(worker, task int) error {
+		some := due[starts[task]:starts[task+1]]
+		for _, p := range some {
+			prefetch.Value(p)
+		}
+		for _, p := range some {
+			prefetch.Slice(p.open)
+		}
+		for i, p := range some {
+			if i == 0 {
+				p.warmOpen(0)
+			}
+			if i+1 < len(some) {
+				some[i+1].warmOpen(0)
+			}
+			f.workers[worker].flush(p, end)
+		}
+		return nil
+	})
 }
 
 // flush files a producer's steps in the slices before end. If it is silent, it drops its tracks.

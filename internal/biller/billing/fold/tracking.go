@@ -65,13 +65,20 @@ func (k *tracking) mayHaveSteps(at int) bool {
 // mayBeOpen yields the place of every track that has steps to file, and perhaps of others.
 func (k *tracking) mayBeOpen(yield func(int) bool) {
 	for i, word := range k.open {
-		for rest := word; rest != 0; rest &= rest - 1 {
-			prefetch.Value(&k.tracks[64*i+bits.TrailingZeros64(rest)])
-		}
+		k.warmOpen(i + 1)
 		for rest := word; rest != 0; rest &= rest - 1 {
 			if !yield(64*i + bits.TrailingZeros64(rest)) {
 				return
 			}
+		}
+	}
+}
+
+// warmOpen fetches the tracks that have bits in one word of k.open, if there is such a word.
+func (k *tracking) warmOpen(word int) {
+	if word < len(k.open) {
+		for rest := k.open[word]; rest != 0; rest &= rest - 1 {
+			prefetch.Value(&k.tracks[64*word+bits.TrailingZeros64(rest)])
 		}
 	}
 }
