@@ -39,10 +39,11 @@ func (s *shapeSlot) beginsStep() bool { return s.change != rules.Change{} || s.d
 
 // form is what a worker has found of the shapes that have one block.Gist.Form. A fleet has few, so it seldom makes a whole shape.
 type form struct {
-	hash          block.Hash
-	level         int
-	assumed       bool
-	marks, ofReap rules.Marks
+	hash            block.Hash
+	level           int
+	assumed         bool
+	marks, ofReap   rules.Marks
+	ofWake, ofAdopt rules.Marks // in a trail
 
 	sets  rules.Terms // which give nothing else
 	until event.Time  // the table of sets keeps their numbers until then
@@ -89,6 +90,7 @@ func (w *folder) formOf(shape int) int32 {
 	f.index.Add(uint32(hash[0]))
 	f.all = append(f.all, form{
 		hash: *hash, level: w.level, assumed: event.IsAssumed(whole.Labels), marks: rules.MarksOf(whole, w.level), ofReap: rules.StopMarks(event.Reap, whole),
+		ofWake: rules.RereadMarks(event.Wake, whole, w.level), ofAdopt: rules.RereadMarks(event.Adopt, whole, w.level),
 	})
 	return int32(len(f.all) - 1)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 )
 
@@ -58,8 +57,11 @@ func (w *folder) link(p *producer, first event.Seq, c *event.Columns) {
 			w.links[i].Link = seq - *linked
 		}
 		*linked, w.links[i].Marks = seq, shape.marks
-		if kind == event.Wake || kind == event.Adopt {
-			w.links[i].Marks = rules.RereadMarks(kind, w.skimmer.Shape(int(ref)), w.level)
+		switch kind {
+		case event.Wake:
+			w.links[i].Marks = w.forms.all[shape.form].ofWake
+		case event.Adopt:
+			w.links[i].Marks = w.forms.all[shape.form].ofAdopt
 		}
 	}
 }

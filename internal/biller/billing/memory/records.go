@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // The chunks of Records double from leastChunk to mostChunk, and chunks of that size are reused.
@@ -39,6 +40,9 @@ func (r *Records) Add(record []byte) (grown int) {
 		r.Room += grown
 	}
 	r.last = append(r.last, record...)
+	if ahead := len(r.last) + 256; ahead < cap(r.last) { // a reused chunk has long left the cache
+		prefetch.Slice(r.last[ahead:min(ahead+len(record), cap(r.last))])
+	}
 	return grown
 }
 
