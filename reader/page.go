@@ -2,6 +2,7 @@ package reader
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -121,7 +122,7 @@ type work struct {
 var workPool = sync.Pool{New: func() any { return new(work) }}
 
 // decode fills the page from its frame, which may lack the blocks that are not wanted.
-func (p *Page) decode(wanted entry.Wanted, deferred bool, hosts hostNames) error {
+func (p *Page) decode(wanted entry.Wanted, deferred bool, hosts *hostNames) error {
 	decode, sifted := entry.Run.Decode, !wanted.All()
 	if wanted.NoIDs {
 		decode = entry.Run.DecodeBare
@@ -195,19 +196,23 @@ func (p *Page) Bytes() (total int64) {
 	return total
 }
 
-// hostNames is those that a decoder has seen lately. A large cell has 15,000 hosts, and a biller holds hundreds of its pages.
-type hostNames map[string]string
+// hostNames makes many names in one allocation. A biller holds hundreds of pages, with a batch for each of 15,000 hosts.
+// A table of the names would wait for memory at each batch.
+type hostNames struct {
+	room strings.Builder
+	last string
+}
 
-// get returns a name as a string, and allocates only for a new one.
-func (h hostNames) get(name []byte) string {
-	const most = 1 << 15
-	host, ok := h[string(name)]
-	if !ok {
-		if len(h) == most {
-			clear(h)
-		}
-		host = string(name)
-		h[host] = host
+func (h *hostNames) get(name []byte) string {
+	const together = 512 // bytes, all of which a caller keeps with any one name
+	if h.last == string(name) {
+		return h.last
 	}
-	return host
+	if h.room.Cap()-h.room.Len() < len(name) {
+		h.room.Reset()
+		h.room.Grow(max(together, len(name)))
+	}
+	h.room.Write(name)
+	h.last = h.room.String()[h.room.Len()-len(name):]
+	return h.last
 }

@@ -119,7 +119,7 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	for range decoders {
 		go func() {
-			hosts := hostNames{}
+			hosts := new(hostNames)
 			for p := range s.decode {
 				if p.err = p.page.decode(o.wanted(), o.Deferred && o.Bare, hosts); len(p.page.work.raw) >= telling || p.page.bytes >= firstGrowth*telling {
 					s.growth.Store(p.page.bytes/int64(len(p.page.work.raw)) + 1)

@@ -1,9 +1,9 @@
 package entry
 
-import (
-	"maps"
-	"slices"
-)
-
 // Hosts lists those whose tables are kept.
-func (t *Tables) Hosts() []string { return slices.Collect(maps.Keys(t.open)) }
+func (t *Tables) Hosts() (hosts []string) {
+	for _, o := range t.open {
+		hosts = append(hosts, o.host)
+	}
+	return hosts
+}

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/generation"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 )
 
 // DefinedFrom is the first entry whose definitions this entry or any later one can need. index is this entry's.
@@ -18,7 +20,8 @@ func (e *Entry) DefinedFrom(index uint64) uint64 { return index - min(index, e.L
 // Tables follows the definitions in a log's numbered blocks. The zero value is ready. It is not safe for concurrent use,
 // but the tables that it gives out are.
 type Tables struct {
-	open map[string][]*openTable // by host
+	open  map[uint64]*openTable // by the hash of the host
+	found []*openTable          // for each landing of the last entry, the first with its hash
 	// index is that of the last entry, and undo has what that entry changed.
 	index uint64
 	undo  []change
@@ -27,14 +30,17 @@ type Tables struct {
 }
 
 type openTable struct {
+	host  string
+	next  *openTable // with the same hash, as of another epoch
 	epoch event.Epoch
 	table *generation.Table
 	began uint64 // the index of the entry, or a later one
 }
 
 type change struct {
-	of     *openTable
-	before openTable
+	of    *openTable
+	table *generation.Table
+	began uint64
 }
 
 // Follow takes the definitions of a committed entry that is not void, and sets the Table of each numbered landing.
@@ -46,14 +52,16 @@ type change struct {
 func (t *Tables) Follow(index uint64, e *Entry) {
 	if index == t.index {
 		for i := len(t.undo) - 1; i >= 0; i-- {
-			*t.undo[i].of = t.undo[i].before
+			c := t.undo[i]
+			c.of.table, c.of.began = c.table, c.began
 		}
 	}
 	clear(t.undo)
 	t.index, t.undo = index, t.undo[:0]
+	t.findAll(e.Landings)
 	for i := range e.Landings {
 		if l := &e.Landings[i]; generation.Is(l.Block) {
-			t.follow(l)
+			t.follow(l, t.of(l, t.found[i]))
 		}
 	}
 	// An entry that has been cut down to its prefaces may state no lookback.
@@ -62,37 +70,63 @@ func (t *Tables) Follow(index uint64, e *Entry) {
 	}
 }
 
-func (t *Tables) follow(l *Landing) {
-	o := t.of(l)
+var hostSeed = maphash.MakeSeed()
+
+// findAll fills t.found, and fetches what following the landings will read. No cache has a large cell's hosts.
+func (t *Tables) findAll(landings []Landing) {
+	t.found = t.found[:0]
+	for i := range landings {
+		var o *openTable
+		if generation.Is(landings[i].Block) {
+			o = t.open[maphash.Bytes(hostSeed, landings[i].Host)]
+			prefetch.Value(o)
+		}
+		t.found = append(t.found, o)
+	}
+	for _, o := range t.found {
+		if o != nil {
+			prefetch.Text(o.host)
+			prefetch.Value(o.table)
+		}
+	}
+}
+
+func (t *Tables) follow(l *Landing, o *openTable) {
 	l.Table, _ = o.table.After(l.Block) // whoever decodes the landing meets the fault
 	if l.Table != o.table {
-		t.undo = append(t.undo, change{o, *o})
+		t.undo = append(t.undo, change{o, o.table, o.began})
 	}
 	if o.table = l.Table; generation.Begins(l.Block) {
 		o.began = t.index
 	}
 }
 
-func (t *Tables) of(l *Landing) *openTable {
-	for _, o := range t.open[string(l.Host)] {
-		if o.epoch == l.Epoch {
+// of returns a landing's producer, which is likely to be guess.
+func (t *Tables) of(l *Landing, guess *openTable) *openTable {
+	if guess != nil && guess.is(l) {
+		return guess
+	}
+	hash := maphash.Bytes(hostSeed, l.Host)
+	for o := t.open[hash]; o != nil; o = o.next {
+		if o.is(l) {
 			return o
 		}
 	}
 	if t.open == nil {
-		t.open = map[string][]*openTable{}
+		t.open = map[uint64]*openTable{}
 	}
-	o := &openTable{epoch: l.Epoch}
-	t.open[string(l.Host)] = append(t.open[string(l.Host)], o)
-	return o
+	t.open[hash] = &openTable{host: string(l.Host), epoch: l.Epoch, next: t.open[hash]}
+	return t.open[hash]
 }
+
+func (o *openTable) is(l *Landing) bool { return o.epoch == l.Epoch && o.host == string(l.Host) }
 
 // forget drops the generations that began before an entry.
 func (t *Tables) forget(before uint64) {
 	t.swept = before
-	maps.DeleteFunc(t.open, func(_ string, epochs []*openTable) bool {
+	maps.DeleteFunc(t.open, func(_ uint64, first *openTable) bool {
 		open := false
-		for _, o := range epochs {
+		for o := first; o != nil; o = o.next {
 			if o.began < before {
 				o.table = nil
 			}
