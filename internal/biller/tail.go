@@ -67,7 +67,7 @@ func (p *tailPage) release() {
 func (p *pass) newTails() (tails []*tail) {
 	for range p.pin.Cells {
 		cells := len(p.pin.Cells)
-		tails = append(tails, &tail{scratch: p.scratch, tables: tailTables{}, maxHeld: int(p.Memory/64) / cells, maxBytes: int(p.Memory/2) / cells})
+		tails = append(tails, &tail{scratch: p.scratch, maxHeld: int(p.Memory/64) / cells, maxBytes: int(p.Memory/2) / cells})
 	}
 	return tails
 }
@@ -97,6 +97,7 @@ func (t *tail) add(batches []billing.Batch) {
 		}
 		page := &t.pages[len(t.pages)-1]
 		had := len(page.content)
+		t.tables.warm(batches[i:])
 		page.content = t.tables.add(&batches[i], t.dropped+len(t.pages)-1, page.content)
 		page.content, page.latest = transcript.AppendBatch(page.content, &batches[i]), max(page.latest, batches[i].Highest)
 		t.held, t.bytes = t.held+len(page.content)-had, t.bytes+len(page.content)-had

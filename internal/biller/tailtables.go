@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/generation"
+	"github.com/larchpoint/plimsoll/internal/sys/prefetch"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -17,25 +19,54 @@ import (
 // table, as a batch whose block is only a preface. The tables of the open generations follow the last page of a stored tail.
 
 // tailTables is the latest table of each producer's open generation. The cell's stream holds the same tables.
-type tailTables map[event.Producer]*tailTable
+type tailTables struct {
+	open map[event.Producer]*tailTable
+	last []*tailTable // by billing.Batch.Number; it saves looking in open, and may have some that have been dropped
+}
 
 type tailTable struct {
 	event.Producer
-	table    *generation.Table
-	lastPage int // that has a block of it, counted from the tail's first ever
+	table    *generation.Table // nil once it is dropped
+	lastPage int               // that has a block of it, counted from the tail's first ever
+}
+
+// warm prepares for adding the batches after the first of some.
+func (t *tailTables) warm(batches []billing.Batch) {
+	const ahead = 8
+	if len(batches) > 2*ahead && int(max(batches[ahead].Number, batches[2*ahead].Number)) < len(t.last) {
+		prefetch.Value(&t.last[batches[2*ahead].Number])
+		prefetch.Value(t.last[batches[ahead].Number])
+	}
+}
+
+// of returns that of a batch's producer, which has the batch's table if it is new.
+func (t *tailTables) of(b *billing.Batch) *tailTable {
+	for int(b.Number) >= len(t.last) {
+		t.last = append(t.last, nil)
+	}
+	open := t.last[b.Number]
+	if b.Number != 0 && open != nil && open.table != nil && open.Epoch == b.Epoch {
+		return open
+	}
+	if t.open == nil {
+		t.open = map[event.Producer]*tailTable{}
+	}
+	if open = t.open[b.Producer]; open == nil {
+		open = &tailTable{Producer: event.Producer{Host: strings.Clone(b.Host), Epoch: b.Epoch}, table: b.Encoded.Table}
+		t.open[open.Producer] = open
+	}
+	t.last[b.Number] = open
+	return open
 }
 
 // add takes a batch that is being put in a page. It appends to that page any table that the batch ends.
-func (t tailTables) add(b *billing.Batch, page int, content []byte) []byte {
+func (t *tailTables) add(b *billing.Batch, page int, content []byte) []byte {
 	table := b.Encoded.Table
 	if table == nil {
 		return content
 	}
-	open := t[b.Producer]
+	open := t.of(b)
 	switch {
-	case open == nil:
-		open = &tailTable{Producer: b.Producer}
-		t[b.Producer] = open
 	case open.table == table: // as nearly always, so neither need be read
 	case open.table.Serial() != table.Serial():
 		content = open.append(content, b.Cell)
@@ -51,12 +82,17 @@ func (t *tailTable) append(dst []byte, slot int) []byte {
 }
 
 // dropBefore lets go of those that only the pages before one need.
-func (t tailTables) dropBefore(page int) {
-	maps.DeleteFunc(t, func(_ event.Producer, open *tailTable) bool { return open.lastPage < page })
+func (t *tailTables) dropBefore(page int) {
+	maps.DeleteFunc(t.open, func(_ event.Producer, open *tailTable) bool {
+		if open.lastPage < page {
+			open.table = nil
+		}
+		return open.table == nil
+	})
 }
 
-func (t tailTables) all() (all []tailTable) {
-	for _, open := range t {
+func (t *tailTables) all() (all []tailTable) {
+	for _, open := range t.open {
 		all = append(all, *open)
 	}
 	return all

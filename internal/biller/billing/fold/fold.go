@@ -35,6 +35,8 @@ type Batch struct {
 	Delays  []Delay
 	// IDBytes is how many bytes at the end of Encoded are ids, which no bill needs. Fold sets it.
 	IDBytes int
+	// Number is set by Fold. It is the same for the batches of one host, and counts the hosts from 1.
+	Number uint32
 	// Abridged is set by Fold, as Folder.AbridgeFrom says. If Past is set, Fold reads the events from it instead, and Encoded only counts them.
 	Abridged []byte
 	Past     *Past
@@ -235,6 +237,7 @@ func (w *folder) fold(t *turn) error {
 	w.findDueTimes(p, batch)
 	defer w.count(p)
 	defer w.returnTracks(p)
+	batch.Number = p.host + 1
 	w.level, w.inPlace = batch.Level, !w.config.AllContested && c.Len() < eventsPerStride*len(w.skimmer.Gists)
 	w.resolve(c, batch.Highest)
 	w.findTracks(p, t.homes)
