@@ -117,7 +117,7 @@ type Config struct {
 // New returns a Folder that passes over the events before a time.
 func New(config Config, from event.Time) *Folder {
 	f := &Folder{AbridgeFrom: event.MaxTime + 1, config: config, from: from, sealed: from}
-	f.producers.reindex()
+	f.indexProducers()
 	f.slicer = slicer{Grid: config.Grid, low: from, cuts: []event.Time{from}, owners: map[event.Time]event.Time{}}
 	f.queueEnd = new(Queue)
 	f.unbilled.Store(f.queueEnd)
@@ -215,13 +215,13 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 }
 
 func (f *Folder) producer(key producerKey) *producer {
-	p := f.producers.find(key)
+	p := f.findProducer(key)
 	if p == nil {
 		key.Host = strings.Clone(key.Host)
 		host := f.config.HostNumber(rules.Host{Cell: key.cell, Name: key.Host})
 		p = &producer{lane: lane{producerKey: key}, host: host, digest: key.DigestKey(), oldest: event.MaxTime}
 		p.index.Reset(0)
-		f.producers.add(p)
+		f.addProducer(p)
 	}
 	return p
 }

@@ -33,7 +33,7 @@ func (f *Folder) enqueue(batches []Batch) (producers []*producer, total int) {
 	owners := make([]*producer, len(batches))
 	_ = f.config.Pool.Do((len(batches)+perTask-1)/perTask, len(batches)*nanosPerBatch, func(_, task int) error {
 		for i, end := task*perTask, min((task+1)*perTask, len(batches)); i < end; i += warm.Together {
-			f.producers.findOwners(batches[i:min(i+warm.Together, end)], owners[i:])
+			f.findOwners(batches[i:min(i+warm.Together, end)], owners[i:])
 		}
 		return nil
 	})

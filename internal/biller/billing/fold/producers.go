@@ -27,8 +27,8 @@ type producers struct {
 	byKey ident.Index // one more than a key's place in all
 }
 
-// find returns nil if the key is new.
-func (s *producers) find(key producerKey) *producer { return s.findTagged(key, key.tag()) }
+// findProducer returns nil if the key is new.
+func (s *producers) findProducer(key producerKey) *producer { return s.findTagged(key, key.tag()) }
 
 func (s *producers) findTagged(key producerKey, tag uint32) *producer {
 	if number := s.byKey.Find(tag, func(i int32) bool { return s.all[i].producerKey == key }).Number; number != 0 {
@@ -37,7 +37,7 @@ func (s *producers) findTagged(key producerKey, tag uint32) *producer {
 	return nil
 }
 
-// findOwners is find for each of up to warm.Together batches.
+// findOwners is findProducer for each of up to warm.Together batches.
 func (s *producers) findOwners(batches []Batch, owners []*producer) {
 	var tags [warm.Together]uint32
 	for i := range batches {
@@ -63,20 +63,20 @@ func (s *producers) findOwners(batches []Batch, owners []*producer) {
 	}
 }
 
-func (s *producers) add(p *producer) {
+func (s *producers) addProducer(p *producer) {
 	s.all = append(s.all, p)
 	s.byKey.Add(p.tag())
 }
 
-// drop removes those for which a function returns true.
-func (s *producers) drop(goes func(*producer) bool) {
+// dropProducers removes those for which a function returns true.
+func (s *producers) dropProducers(goes func(*producer) bool) {
 	had := len(s.all)
 	if s.all = slices.DeleteFunc(s.all, goes); len(s.all) < had {
-		s.reindex()
+		s.indexProducers()
 	}
 }
 
-func (s *producers) reindex() {
+func (s *producers) indexProducers() {
 	s.byKey.Reset(len(s.all))
 	for _, p := range s.all {
 		s.byKey.Add(p.tag())

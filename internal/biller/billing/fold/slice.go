@@ -133,7 +133,7 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 
 // forgetProducers drops the producers that have no track, and have been silent for an hour before a time.
 func (f *Folder) forgetProducers(now event.Time) {
-	f.producers.drop(func(p *producer) bool {
+	f.dropProducers(func(p *producer) bool {
 		if len(p.tracks) > 0 || !f.silent(p, now) {
 			return false
 		}
