@@ -55,13 +55,14 @@ type worker struct {
 	shard              *state.Shard
 	parts              [][]byte      // its arrivals
 	records            []foundRecord // in those
-	directory          ident.Index   // of its sandboxes
-	arrived            []uint8       // how many records have each foundRecord.sandbox
-	marked             []bool        // the sandboxes that may have a group
-	due                []int32       // those, and the others that the slice must visit
+	tags               []uint32      // in step with records
+	sieve              state.Sieve
+	matches            []match
+	marked             []bool  // the sandboxes that may have a group
+	due                []int32 // those, and the others that the slice must visit
 	links              []link
 	groups             []group
-	index              ident.Index // one more than a key's place in groups
+	index              ident.Index // one more than a key's place in groups; before there are any, than a tag's in tags
 	room, list, framed []byte
 
 	// The sandbox that it is billing.

@@ -24,14 +24,17 @@ type link struct {
 	next     int32 // or 0
 }
 
-// foundRecord is where a record of arrivals is in worker.parts, and which sandbox has its tag.
+// foundRecord is where a record of arrivals is in worker.parts.
 type foundRecord struct {
 	part, at int32
-	sandbox  int32 // one more than its number, or 0
+	// shared says of the first record with a tag that a later one has it too, or that two sandboxes do.
+	shared  bool
+	matched bool // by a sandbox's tag
+	renewed bool // by renewPacked
 }
 
-// several is as far as a sandbox's records are counted.
-const several = 2
+// match is the number of a sandbox, and the place in worker.records of the first that has its tag.
+type match struct{ sandbox, record int32 }
 
 // pendingRecord is a record of arrivals, and where the first is placed.
 type pendingRecord struct {
@@ -41,9 +44,8 @@ type pendingRecord struct {
 
 // gather reads a shard's arrivals. It joins each plain renewal to its sandbox, and links the other arrivals of each sandbox.
 func (w *worker) gather(number int) error {
-	w.parts, w.links, w.groups, w.records = w.parts[:0], w.links[:0], w.groups[:0], w.records[:0]
-	sandboxes := w.shard.Len()
-	w.marked, w.arrived = cleared(w.marked, sandboxes), cleared(w.arrived, sandboxes+1)
+	w.parts, w.links, w.groups, w.records, w.matches = w.parts[:0], w.links[:0], w.groups[:0], w.records[:0], w.matches[:0]
+	w.marked = cleared(w.marked, w.shard.Len())
 	for i := range w.Segments {
 		part, err := w.Segments[i].Part(number)
 		if err != nil {
@@ -56,11 +58,11 @@ func (w *worker) gather(number int) error {
 	if len(w.parts) > 0 {
 		w.findSandboxes()
 	}
-	others := w.renewAll(w.records)
-	w.index.Reset(len(others))
-	for _, r := range others {
-		if r.sandbox != 0 {
-			w.marked[r.sandbox-1] = true
+	renewed := w.renewAll()
+	w.index.Reset(len(w.records) - renewed)
+	for _, r := range w.records {
+		if r.renewed {
+			continue
 		}
 		record, next := w.parts[r.part][r.at:], int32(len(w.links))
 		if g := w.groupOf(fold.RecordKey(record), true); g.first == none {
@@ -76,23 +78,31 @@ func (w *worker) gather(number int) error {
 
 func cleared[T any](scratch []T, length int) []T { return append(scratch[:0], make([]T, length)...) }
 
-// findSandboxes lists the records of w.parts, and counts them for each sandbox. It reads no sandbox, but goes by their tags.
+// findSandboxes lists the records of w.parts, and matches them with the sandboxes, in the order of those. It reads no
+// sandbox, but goes by their tags. The index is of the records, so that a short slice costs little however large the shard is.
 func (w *worker) findSandboxes() {
-	w.shard.FillIndex(&w.directory, func(first, second int) {
-		w.arrived[first+1], w.marked[first], w.marked[second] = several, true, true
-	})
+	w.tags = w.tags[:0]
 	for i, part := range w.parts {
 		warm.Slice(part)
 		for at := 0; at < len(part); at += fold.RecordLength(part[at:]) {
 			if w.billsRecord(part[at:]) {
-				w.records = append(w.records, foundRecord{int32(i), int32(at), int32(fold.RecordKey(part[at:]).Tag())})
+				w.records = append(w.records, foundRecord{part: int32(i), at: int32(at)})
+				w.tags = append(w.tags, fold.RecordKey(part[at:]).Tag())
 			}
 		}
 	}
-	for i := range w.records {
-		r := &w.records[i]
-		r.sandbox = w.directory.Guess(uint32(r.sandbox))
-		w.arrived[r.sandbox] = min(w.arrived[r.sandbox]+1, several)
+	w.index.Reset(len(w.tags))
+	for _, tag := range w.tags {
+		if first := w.index.Add(tag); first != 0 {
+			w.records[first-1].shared = true
+		}
+	}
+	for _, sandbox := range w.sieve.Sift(w.shard, w.tags) {
+		if first := w.index.Guess(w.shard.Tag(int(sandbox))); first != 0 {
+			r := &w.records[first-1]
+			r.shared, r.matched = r.shared || r.matched, true
+			w.matches = append(w.matches, match{sandbox, first - 1})
+		}
 	}
 }
 

@@ -56,23 +56,23 @@ func isRenewable(sb *state.Sandbox) bool {
 	return terms.Equal(&sb.Terms) && tail.TakesRenews() && !tail.Boot.Doubtful() && mayHideRenews(sb)
 }
 
-// renewAll joins to its sandbox each renewal that renewPacked takes, and returns the other records.
-func (w *worker) renewAll(records []foundRecord) []foundRecord {
+// renewAll joins to its sandbox each renewal that renewPacked takes, and returns how many. It marks the other matches' sandboxes.
+func (w *worker) renewAll() (renewed int) {
 	const together = warm.Together / 2 // each has two or three lines
-	others := records[:0]
-	for some := range slices.Chunk(records, together) {
-		for _, r := range some {
-			if r.sandbox != 0 {
-				w.shard.Warm(int(r.sandbox - 1))
-			}
+	for some := range slices.Chunk(w.matches, together) {
+		for _, m := range some {
+			w.shard.Warm(int(m.sandbox))
 		}
-		for _, r := range some {
-			if r.sandbox == 0 || w.arrived[r.sandbox] != 1 || !w.renewPacked(int(r.sandbox-1), w.parts[r.part][r.at:]) {
-				others = append(others, r)
+		for _, m := range some {
+			r := &w.records[m.record]
+			if r.renewed = !r.shared && w.renewPacked(int(m.sandbox), w.parts[r.part][r.at:]); r.renewed {
+				renewed++
+			} else {
+				w.marked[m.sandbox] = true
 			}
 		}
 	}
-	return others
+	return renewed
 }
 
 // renewPacked is renew for a prepaid sandbox that stays packed, given its only record. It reports false, and changes

@@ -2,9 +2,10 @@ package state
 
 import (
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
@@ -52,14 +53,30 @@ func (sh *Shard) WriteRenews(number int, p Packed, tail *rules.Step, settled eve
 	return true
 }
 
-// FillIndex numbers the packed sandboxes from 1 on. It shows a function any two whose tags are equal.
-func (sh *Shard) FillIndex(index *ident.Index, twins func(first, second int)) {
-	index.Reset(len(sh.entries))
-	for i, e := range sh.entries {
-		if first := index.Add(e.tag); first != 0 {
-			twins(int(first-1), i)
-		}
+// Tag is that of a packed sandbox's key.
+func (sh *Shard) Tag(number int) uint32 { return sh.entries[number].tag }
+
+// Sieve is the memory of Sift. The zero value is ready.
+type Sieve struct {
+	bits   []uint64
+	passed []int32
+}
+
+// Sift returns the rising numbers of a shard's packed sandboxes that have one of some tags, and of about one in 16 others.
+// They are valid until the next call.
+func (s *Sieve) Sift(sh *Shard, tags []uint32) []int32 {
+	const tagsPerWord = 4
+	s.bits = append(s.bits[:0], make([]uint64, 1<<bits.Len(uint(len(tags)/tagsPerWord)))...)
+	s.passed = slices.Grow(s.passed[:0], len(sh.entries))
+	words, mask, passed, count := s.bits, uint32(len(s.bits)-1), s.passed[:len(sh.entries)], 0
+	for _, tag := range tags {
+		words[tag/64&mask] |= 1 << (tag % 64)
 	}
+	for i, e := range sh.entries { // with no branch, which would often be guessed wrong
+		passed[count] = int32(i)
+		count += int(words[e.tag/64&mask] >> (e.tag % 64) & 1)
+	}
+	return passed[:count]
 }
 
 // Due appends the numbers of the packed sandboxes that a slice with an end must visit, and of any others that are marked.
