@@ -17,8 +17,8 @@ const (
 	defaultCutEvents = 100_000
 	// furthestCut is how far ahead of the lowest watermark a cut is of use. Beyond it, slices wait anyway, and fewer cost less.
 	furthestCut = 30 * rules.Slack
-	// shortestRest is the least of a grain that is worth a slice of its own.
-	shortestRest = rules.Slack / 2
+	// shortestRest is the least of a grain that is worth a slice of its own. Hosts send about that often.
+	shortestRest = rules.Slack / 5
 )
 
 // GrainAt returns the grain that has t, as the cuts have divided it.
