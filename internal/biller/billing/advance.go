@@ -89,7 +89,9 @@ func (b *Book) Advance(slice *fold.Slice) error {
 	b.AsOf = slice.End
 	b.reached.Store(int64(b.AsOf))
 	b.ledgerBytes.Store(b.totals.ledger.Bytes())
-	b.store.SweepSets(b.AsOf)
+	if slice.Start%b.Length == 0 || slice.End <= b.LastLegs(slice.Start, 1) { // so that no close waits for it
+		b.store.SweepSets(b.AsOf)
+	}
 	return nil
 }
 

@@ -194,8 +194,12 @@ func (t *Table) Bytes() int64 { return t.bytes.Load() }
 // Sweep frees the sets that no event from billed on has, and that inUse does not pass to keep. Only borrowers,
 // and callers of Number who give a time from billed on, may overlap with it.
 func (t *Table) Sweep(billed event.Time, inUse func(keep func(Number))) {
-	kept := make([]bool, max(len(t.entries()), 1))
-	inUse(func(n Number) { kept[n] = true })
+	kept := make([]atomic.Bool, max(len(t.entries()), 1))
+	inUse(func(n Number) {
+		if !kept[n].Load() { // several cores may call it, and mostly for the same few
+			kept[n].Store(true)
+		}
+	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.freeSwept() {
@@ -203,7 +207,7 @@ func (t *Table) Sweep(billed event.Time, inUse func(keep func(Number))) {
 	}
 	for e := range t.all {
 		until := e.until.Load()
-		if until >= int64(billed) || int(e.number) >= len(kept) || kept[e.number] || !e.until.CompareAndSwap(until, swept) {
+		if until >= int64(billed) || int(e.number) >= len(kept) || kept[e.number].Load() || !e.until.CompareAndSwap(until, swept) {
 			continue
 		}
 		t.loans.swept = append(t.loans.swept, e)

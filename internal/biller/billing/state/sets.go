@@ -9,11 +9,11 @@ import (
 // sweeps is what decides when the table of sets is next swept.
 type sweeps struct {
 	kept   int // so many sets were left by the last sweep
-	slices int // billed since then
+	slices int // after which it has been called since then
 }
 
 // SweepSets frees the sets of sizes and dimensions that neither a sandbox in memory nor an open slice has. It is
-// called after each slice, with its end. A sweep visits every sandbox, so it waits until enough sets may be unused.
+// called after a slice, with its end. A sweep visits every sandbox, so it waits until enough sets may be unused.
 func (st *Store) SweepSets(billed event.Time) {
 	const sandboxesPerSet, slicesPerSweep = 64, 16
 	_, held := st.Stowed()
@@ -28,14 +28,15 @@ func (st *Store) SweepSets(billed event.Time) {
 	st.sweeps = sweeps{kept: st.Sets.Len()}
 }
 
-// keepSets passes to keep every number of a set that the sandboxes in memory have.
+// keepSets passes to keep every number of a set that the sandboxes in memory have. Those calls may overlap.
 func (st *Store) keepSets(keep func(sets.Number)) {
+	const nanosPerByte = 2
 	keepTerms := func(t *rules.Terms) {
 		keep(t.Sets[rules.MoreSizes])
 		keep(t.Sets[rules.DimensionSet])
 	}
-	var steps []rules.Step
-	for i := range st.Shards {
+	_ = st.Pool.Do(len(st.Shards), nanosPerByte*int(st.held.Load()), func(_, i int) error {
+		var steps []rules.Step
 		for sb := range st.Shards[i].all {
 			keepTerms(&sb.Terms)
 			steps = sb.AppendSteps(steps[:0])
@@ -43,5 +44,6 @@ func (st *Store) keepSets(keep func(sets.Number)) {
 				keepTerms(&steps[k].Terms)
 			}
 		}
-	}
+		return nil
+	})
 }
