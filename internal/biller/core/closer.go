@@ -110,9 +110,7 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 			return outcome, err
 		}
 	}
-	for i := range s.cells {
-		c.seqs[i] = c.seqs[i].with(s.cells[i].seqs)
-	}
+	c.seqs = c.seqsThrough(s)
 	if err := c.advance(s.Slice); err != nil {
 		return outcome, err
 	}
@@ -199,9 +197,8 @@ func (c *Closer) Outline(s *Sealed) *Window {
 	if w.Start < c.From {
 		return w
 	}
-	w.Seqs = cloneSeqs(c.seqs, c.Cells)
+	w.Seqs = c.seqsThrough(s)
 	for i := range s.cells {
-		w.Seqs[i] = w.Seqs[i].with(s.cells[i].seqs)
 		w.Lives = append(w.Lives, s.cells[i].life)
 	}
 	return w

@@ -50,6 +50,7 @@ type feed struct {
 	life      uint64 // of its last page, or else of the checkpoint
 	manifests map[event.Time]cell.Manifest
 	seqs      seqsByWindow
+	spans     []fold.Span      // on their way there
 	marks     []mark           // rising
 	compared  event.Time       // the closed windows before this have been handed on for comparison
 	final     billing.Progress // the end of the last window that it has shown to be final for each tenant
@@ -85,6 +86,7 @@ type Sealed struct {
 	*fold.Slice
 	cells     []sealedCell
 	recovered map[int][]billing.Progress // as in Checkpoint
+	allSeqs   []Seqs                     // see Closer.seqsThrough
 }
 
 // levels returns the highest that each cell has shown.
@@ -216,11 +218,18 @@ func (in *Intake) Recycler() (recycle func()) {
 
 // noteSpans gives each feed the seqs that have been folded since the last call.
 func (in *Intake) noteSpans() {
+	count := 0
 	for span := range in.Spans {
-		if span.Window.Add(in.config.Window) > in.next {
-			in.feeds[span.Cell].seqs.add(span.Window, span.Producer, span.After, span.Through)
+		if f := in.feeds[span.Cell]; span.Window.Add(in.config.Window) > in.next {
+			f.spans = append(f.spans, span)
+			count++
 		}
 	}
+	in.config.byCell(count, func(i int) {
+		f := in.feeds[i]
+		f.seqs.add(f.spans)
+		f.spans = f.spans[:0]
+	})
 }
 
 // markPages notes how far some pages reached, given one mark for them all. If they begin a new

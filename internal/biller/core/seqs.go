@@ -7,6 +7,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -57,21 +59,49 @@ func cloneSeqs(all []Seqs, cells int) []Seqs {
 	return clones
 }
 
+// byCell works on each cell's seqs, of so many producers in all. For 100,000 that would take one core a tenth of a second.
+func (c *Config) byCell(producers int, do func(cell int)) {
+	const nanosPerProducer = 1000
+	_ = spread.Pool{Run: c.Spread, Workers: c.Workers}.Do(c.Cells, producers*nanosPerProducer, func(_, i int) error {
+		do(i)
+		return nil
+	})
+}
+
+// seqsThrough returns the open window's seqs with those of the next slice. It joins them once, and changes neither.
+func (c *Closer) seqsThrough(s *Sealed) []Seqs {
+	if s.allSeqs == nil {
+		count := 0
+		for i := range s.cells {
+			count += len(s.cells[i].seqs)
+		}
+		s.allSeqs = slices.Clone(c.seqs)
+		c.byCell(count, func(i int) {
+			if more := s.cells[i].seqs; len(more) > 0 {
+				s.allSeqs[i] = maps.Clone(c.seqs[i]).with(more)
+			}
+		})
+	}
+	return s.allSeqs
+}
+
 // seqsByWindow is the events that a feed has read and no slice has taken yet.
 type seqsByWindow map[event.Time]Seqs
 
-func (w seqsByWindow) add(start event.Time, p event.Producer, after, through event.Seq) {
-	seqs := w[start]
-	if seqs == nil {
-		seqs = Seqs{}
-		w[start] = seqs
+func (w seqsByWindow) add(spans []fold.Span) {
+	for _, s := range spans {
+		seqs := w[s.Window]
+		if seqs == nil {
+			seqs = Seqs{}
+			w[s.Window] = seqs
+		}
+		ranges := seqs[s.Producer]
+		if n := len(ranges); n > 0 && ranges[n-1].Through == s.After {
+			ranges[n-1].Through = s.Through
+			continue
+		}
+		seqs[s.Producer] = append(ranges, runs.Range{After: s.After, Through: s.Through})
 	}
-	ranges := seqs[p]
-	if n := len(ranges); n > 0 && ranges[n-1].Through == after {
-		ranges[n-1].Through = through
-		return
-	}
-	seqs[p] = append(ranges, runs.Range{After: after, Through: through})
 }
 
 // copy returns what has been read of the window at start.
