@@ -58,8 +58,9 @@ func newReturnedBook(t *testing.T) *returnedBook {
 	return x
 }
 
-// land gives each of some names a life of so many seconds, and returns how many more the window bills. It archives them.
-func (x *returnedBook) land(from event.Time, seconds int, names ...string) (billed int64, saved billing.State) {
+// land gives each of some names a life of so many seconds, and returns how many more the window bills. It then
+// archives them, and restarts.
+func (x *returnedBook) land(from event.Time, seconds int, names ...string) (billed int64) {
 	var b event.Builder
 	for _, name := range names {
 		b.Add(&event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: from, Values: []event.Value{{Name: event.LeaseMS, Amount: 300_000}}})
@@ -76,7 +77,9 @@ func (x *returnedBook) land(from event.Time, seconds int, names ...string) (bill
 	}
 	saved, _, err := x.book.Save()
 	testkit.Check(x, err)
-	return billed, saved
+	x.book = billing.New(x.options, saved.File+1)
+	testkit.Check(x, x.book.Load(saved))
+	return billed
 }
 
 func TestBug5600OnlyALateNameThatHasLatelyLeftAsksTheArchive(t *testing.T) {
@@ -86,16 +89,18 @@ func TestBug5600OnlyALateNameThatHasLatelyLeftAsksTheArchive(t *testing.T) {
 		for i := range 100 {
 			names = append(names, fmt.Sprint(life, "-", i))
 		}
-		if billed, _ := x.land(billingtest.Start.Add(time.Duration(life)*time.Minute), 30, names...); billed != 3000 || x.pages.finds > 0 {
+		if billed := x.land(billingtest.Start.Add(time.Duration(life)*time.Minute), 30, names...); billed != 3000 || x.pages.finds > 0 {
 			t.Fatalf("new names are billed %d s, and the archive is asked %d times", billed, x.pages.finds)
 		}
 	}
 	// A second report of a life adds only what it outlasts the first by, which is nothing: the first reap has ended it.
-	if billed, _ := x.land(billingtest.Start, 40, "0-0"); billed != 0 || x.pages.finds != 1 {
+	if billed := x.land(billingtest.Start, 40, "0-0"); billed != 0 || x.pages.finds != 1 {
 		t.Errorf("a name that has left is billed %d s more, and the archive is asked %d times", billed, x.pages.finds)
 	}
 	x.book.Proven(x.now)
-	if billed, _ := x.land(billingtest.Start, 40, "0-1"); billed != 0 || x.pages.finds != 2 {
-		t.Errorf("behind the proof, it is billed %d s more, and the archive is asked %d times", billed, x.pages.finds)
+	for i, name := range []string{"0-1", "0-2"} { // before a restart, and after one
+		if billed := x.land(billingtest.Start, 40, name); billed != 0 || x.pages.finds != 2+i {
+			t.Errorf("behind the proof, %s is billed %d s more, and the archive is asked %d times", name, billed, x.pages.finds)
+		}
 	}
 }

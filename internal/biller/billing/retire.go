@@ -20,10 +20,13 @@ func (w *worker) retire(sb *state.Sandbox, name string, steps []rules.Step) {
 	w.book.store.Departures[sb.Key[0]].Add(sb.Key.Locator(w.book.Tenants.Value(sb.Tenant)), w.End)
 }
 
+// departuresShare is the part of the memory that state.Departures may take.
+const departuresShare = 64
+
 // rememberDepartures comes before each slice, given its start. Only the cutoff makes late events common enough to repay the memory.
 func (b *Book) rememberDepartures(start event.Time) {
 	if len(b.CloseAt) > 0 && !b.hasLegacy() { // an upgrade archives names in ways of its own
-		b.store.RememberDepartures(b.MaxBytes/64, max(start, b.Ahead.Through))
+		b.store.RememberDepartures(b.MaxBytes/departuresShare, max(start, b.Ahead.Through))
 	}
 }
 

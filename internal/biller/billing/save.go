@@ -35,6 +35,8 @@ type State struct {
 	Sifting int64 `json:"sifting,omitzero"`
 	// Forgetting says which ended lives the Runs may lack.
 	Forgetting state.Forgetting `json:"forgetting,omitzero"`
+	// DepartedBy is when all the names had left memory that the File does not list as having left. It is Unset if no list was kept.
+	DepartedBy event.Time `json:"departed_by,omitzero"`
 	// Ledger is the file of the open window's further sizes, meters and lines, or 0 if it has none.
 	Ledger int64 `json:"ledger,omitzero"`
 	// SetsGiven has the rules.SetBits that any event so far has given with a set that is not empty.
@@ -100,7 +102,7 @@ func (b *Book) Snapshot() (s *Snapshot, err error) {
 	}
 	defer b.Guard.Hold()()
 	b.store.RaiseHorizon(b.AsOf, b.History)
-	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
+	b.Sifting, b.Forgetting, b.DepartedBy = b.store.Sifting, b.store.Forgetting, b.store.DepartedBy()
 	if s.sandboxes, err = b.store.Snapshot(); err != nil {
 		return nil, err
 	}
@@ -156,6 +158,9 @@ func (b *Book) Load(saved State) error {
 	b.reached.Store(int64(b.AsOf))
 	b.totals.window = (b.AsOf - 1).Window(b.Window)
 	b.store.Runs, b.store.Forgetting = saved.Runs, saved.Forgetting
+	if saved.DepartedBy != event.Unset {
+		b.store.RememberDepartures(b.MaxBytes/departuresShare, saved.DepartedBy)
+	}
 	if saved.Ledger != 0 {
 		if err := b.totals.ledger.Load(b.Pages, saved.Ledger, b.Names); err != nil {
 			return err

@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// Tables fill, overflow the memory and are trimmed. A copy must go on answering for the time at which it was made.
+// Tables fill, overflow the memory, and are trimmed and saved. A copy must go on answering for the time at which it was made.
 func TestNoNameLeftLaterThanItsDeparturesSay(t *testing.T) {
 	for seed := range uint64(50) {
 		r, st := rand.New(rand.NewPCG(seed, 0)), new(Store)
@@ -28,6 +30,14 @@ func TestNoNameLeftLaterThanItsDeparturesSay(t *testing.T) {
 				st.TrimDepartures(now - event.Time(r.IntN(100)))
 			case 1:
 				copied, copiedAt = d.clone(), now
+			case 2: // a restart, with more or less memory
+				saved, floor := varint.NewReader(d.append(nil)), d.floor
+				st.Runs = []history.Run{{}}
+				st.ForgetDepartures()
+				st.RememberDepartures(ident.Shards*4<<r.IntN(10), floor)
+				if d.read(&saved); !saved.Done() {
+					t.Fatalf("seed %d: they cannot be read", seed)
+				}
 			}
 			for range 20 {
 				locator := r.Int64N(1000)
@@ -44,4 +54,13 @@ func TestNoNameLeftLaterThanItsDeparturesSay(t *testing.T) {
 			t.Errorf("seed %d: only %d of 10,000 names are spared the archive", seed, spared)
 		}
 	}
+}
+
+func FuzzDepartures(f *testing.F) {
+	f.Add([]byte{7, 8, 1, 2, 3, 4, 0, 0, 0, 0})
+	f.Fuzz(func(_ *testing.T, saved []byte) {
+		d := Departures{slots: 4, mostTables: 2}
+		d.read(new(varint.NewReader(saved))) // it must neither panic nor hang
+		d.LeftBy(0)
+	})
 }

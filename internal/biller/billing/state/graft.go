@@ -51,6 +51,7 @@ func (st *Store) graftShard(sh *Shard, r *varint.Reader, grafted func(tenant str
 			sh.Add(sb)
 		}
 	})
+	new(Departures).read(r)
 	slices.SortFunc(sh.Sandboxes, func(a, b Sandbox) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	if abandoned != nil {
 		sh.abandoned = cmp.Or(sh.abandoned, abandoned)

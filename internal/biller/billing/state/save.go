@@ -15,10 +15,10 @@ import (
 )
 
 // A saved Book is a file of pages, each with some whole parts. Numbers are varints, a text is a
-// length and bytes, and archive.go gives the form of a record.
+// length and bytes, and archive.go gives the form of a record. Departures, as in departures.go, begin with version 8 of the tables.
 //
 //	part        number | text: a shard, numbered from 0; then the unnamed shard; then the totals
-//	shard       Bloom filter text | count | count × (whole + 2 × claimed | horizon | due | older steps text | record)
+//	shard       Bloom filter text | count | count × (whole + 2 × claimed | horizon | due | older steps text | record) | departures
 //	totals      3 × count | count | count × (tenant text | usage) | count | count × (account | usage) |
 //	            count | count × (account | count | count × (name text | sum)) | count | count × unresolved |
 //	            [count | count × (account | reason text | sandbox text | amount)]
@@ -37,6 +37,7 @@ type Snapshot struct {
 
 	store   *Store // only for its encoding
 	images  [ident.Shards]image
+	left    [ident.Shards]Departures
 	copies  copies
 	unnamed []byte // that part
 	lasts   []int  // the last part of each page
@@ -56,7 +57,8 @@ func (st *Store) Snapshot() (*Snapshot, error) {
 	for part := range st.Shards {
 		sh, m := &st.Shards[part], &s.images[part]
 		sh.image, m.shard, m.copies = m, sh, &s.copies
-		if bytes += sh.savedBytes(); bytes >= bytesPerPage {
+		s.left[part] = st.Departures[part].clone()
+		if bytes += sh.savedBytes() + s.left[part].savedBytes(); bytes >= bytesPerPage {
 			s.lasts, bytes = append(s.lasts, part), 0
 		}
 	}
@@ -116,6 +118,12 @@ func (s *Snapshot) page(room *pageRoom, first, last int, totals []byte) (_ histo
 		} else if number < unnamedPart {
 			if room.part, err = s.images[number].appendTo(room.part[:0], &room.encoder); err != nil {
 				return history.Page{}, err
+			}
+			if left := &s.left[number]; left.savedBytes() > 0 {
+				if len(room.part) == 0 {
+					room.part = appendShardHead(room.part, nil, 0)
+				}
+				room.part = left.append(room.part)
 			}
 			part = room.part
 		}
@@ -253,6 +261,7 @@ func (st *Store) Load(file int64, readTotals func(*varint.Reader)) error {
 		if sh.abandoned = st.fillShard(sh, r); sh.Unnamed {
 			return nil
 		}
+		st.Departures[part].read(r)
 		return st.Fit(sh, 0)
 	})
 }

@@ -89,6 +89,7 @@ func (st *Store) eachSaved(file int64, shards ident.ShardRange, visit func(sb *S
 			return nil
 		}
 		st.readShard(r, func(sb *Sandbox, tenant string) { r.Check(visit(sb, tenant)) })
+		new(Departures).read(r)
 		return nil
 	}
 	if shards == ident.AllShards {

@@ -116,6 +116,7 @@ var bugs = []bug{
 	{"due: a restored database forgets the setting", "biller/cutoff.go", "if len(lost) == 0 {", "if true {"},
 	{"due: a name that has left counts as new", "biller/billing/state/departures.go", "d.slots == 0 || slices.Contains(d.latest, print)", "d.slots == 0"},
 	{"due: a restart takes every name for new", "biller/billing/state/departures.go", "if len(st.Runs) == 0 && st.RetiredBytes() == 0 {", "if true {"},
+	{"due: a restart forgets who has left", "biller/billing/state/save.go", "st.Departures[part].read(r)", "new(Departures).read(r)"},
 	{"due: a proof makes names new", "biller/billing/state/departures.go", "d.floor, d.latest = d.until, nil", "d.latest = nil"},
 	{"due: an interval fills no whole window", "biller/billing/intervals.go", "whole.add(&s.rises[i])", ""},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
@@ -472,6 +473,7 @@ var byHand = map[string]test{
 
 	"due: a recovered cell's late events are lost": {"biller", "TestP7BillsAtTheCutoffAreTheSameAcrossRestartsRivalsAndRecoveries"},
 
+	"due: a restart takes every name for new": {"biller/billing", "TestBug5600OnlyALateNameThatHasLatelyLeftAsksTheArchive"},
 	"parting: two hosts count as one journal": {"biller/core", "TestP9BillsOfRestlessNamesAreThoseOfTheNaiveRules"},
 
 	"blackout: a silent clock is forgotten": missingClocks,
