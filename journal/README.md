@@ -148,6 +148,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [442](442-forgetting-ended-lives.md): `tally --history` forgets lives that have ended, and lists the events that may need them.
 - [1460](1460-the-cutoff-is-in-the-log.md): The cell's log has a cutoff, and records whom each window passed.
 - [1461](1461-whom-the-cutoff-passes.md): Whom the leader passes.
+- [2200](2200-a-late-event-costs-what-an-awaited-one-does.md): Late time is summed as intervals, and a name that has not lately left memory needs no archive.
 - [2220](2220-helpings-and-turns.md): A biller gives the cells room for a second of backlog, which passed hosts land in whole turns.
 - [1462](1462-the-cutoff-after-a-recovery.md): After a recovery, a biller at the cutoff goes by events' names.
 - [177](177-telling-readers-who-is-final.md): Pages say which tenants are final.

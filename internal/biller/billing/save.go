@@ -158,7 +158,7 @@ func (b *Book) Load(saved State) error {
 	b.reached.Store(int64(b.AsOf))
 	b.totals.window = (b.AsOf - 1).Window(b.Window)
 	b.store.Runs, b.store.Forgetting = saved.Runs, saved.Forgetting
-	if saved.DepartedBy != event.Unset {
+	if b.store.ForgetDepartures(); saved.DepartedBy != event.Unset {
 		b.store.RememberDepartures(b.MaxBytes/departuresShare, saved.DepartedBy)
 	}
 	if saved.Ledger != 0 {
