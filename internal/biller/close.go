@@ -187,6 +187,9 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 			return err
 		}
 	}
+	if err := c.adoptIfDue(); err != nil {
+		return err
+	}
 	return c.checkStandby()
 }
 

@@ -26,12 +26,15 @@ const (
 	// The book is saved after a close once the transcript is so many times its size, or that of largeBook.
 	// From so many on, the transcript is no longer written, which bounds the database.
 	booksToSave, mostBooks = 1, 3
-	// heldPerSaved is about how many bytes of a book's memory make one of its save.
-	heldPerSaved = 2
 )
 
 // saveBytes is about what a save at the window's end would write. A rush of new sandboxes is in the open slices before it is in the book.
 func (c *closing) saveBytes() int64 { return max(c.bookBytes.Load(), c.openBytes.Load(), leastBook) }
+
+// savedBytes is about what a book that takes so much memory writes. A small book counts as a large one, since either is quick.
+func (c *closing) savedBytes(held int64) int64 {
+	return cmp.Or(c.bookCountsAs, max(held, largeBook)) / 2
+}
 
 // hasPoured reports whether the transcript since the last checkpoint is so many times as long as a book.
 func (c *closing) hasPoured(books, book int64) bool {
@@ -176,7 +179,7 @@ func (c *closing) tendTranscript() {
 		from = book.LastLegs(book.AsOf, 1)
 	}
 	c.recorder.SkipTo(from)
-	c.recorder.LimitLate(int(cmp.Or(c.bookCountsAs, max(c.bookBytes.Load(), largeBook)) / heldPerSaved))
+	c.recorder.LimitLate(int(c.savedBytes(c.bookBytes.Load())))
 	if c.standby == nil && c.last != nil {
 		c.recorder.Supply(book.Store().NewFile)
 		if since := c.recorder.Since(); since > max(from, c.trimmedTo) { // it has given up a leg

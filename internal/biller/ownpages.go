@@ -62,6 +62,18 @@ func (o *ownPages) noteCommitted(pages []history.Page) {
 	}
 }
 
+// keepOnly forgets all files but some.
+func (o *ownPages) keepOnly(kept map[int64]int) {
+	o.reading.Lock()
+	defer o.reading.Unlock()
+	for file, f := range o.files {
+		if kept[file] == 0 {
+			delete(o.files, file)
+			o.release(len(f.pages))
+		}
+	}
+}
+
 // pages returns, for each of some rising numbers, so many of a file's pages from the one that has the number.
 // No page comes twice. It reports false if the file is not here.
 func (o *ownPages) pages(file int64, numbers []int64, each int) (pages []history.Page, found bool, err error) {

@@ -57,6 +57,18 @@ func (s pageStore) putOwn(pages []history.Page) error {
 	return s.ctx.Err()
 }
 
+// ownBacklog is the bytes of a standby's history that it would have to write.
+func (w *writer) ownBacklog() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return int64(w.state.waitingBytes)
+}
+
+// dropOwn has a standby never write that history. A preview may still be reading it.
+func (w *writer) dropOwn() {
+	_ = w.update(w.ctx, nil, func() { w.state = pageQueue{} })
+}
+
 func (s pageStore) Put(pages []history.Page) error {
 	s.mu.Lock()
 	leads := s.leads

@@ -19,7 +19,8 @@ import (
 // has committed that. So it can take over with one empty commit, after which the old leader's commits fail.
 //
 // A standby's book is its own. The history that it had at its checkpoint stays in the database, where the leader
-// spares it, and the history that it has made since waits in a scratch file until it takes over.
+// spares it, and the history that it has made since waits in a scratch file until it takes over. Its first save must write all
+// of that. So while each close waits for a save, as in a return at the cutoff, it adopts the leader's book from time to time.
 
 const (
 	// deference is how long a standby waits with a part, for a leader that runs and is not working. See labour.go.
@@ -120,10 +121,38 @@ func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*sta
 	p.noteStandby(true)
 	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
 	if last := saved.Checkpoint; last != nil {
-		s.inherited = slices.DeleteFunc(last.State.Files(), func(file int64) bool { return file == last.File || file == last.Ledger })
+		s.inherited = historyOf(last)
 	}
 	w.inherited = s.inherited
 	return s, nil
+}
+
+// historyOf lists the files that a book may still read once it has been loaded from a checkpoint.
+func historyOf(c *core.Checkpoint) []int64 {
+	return slices.DeleteFunc(c.State.Files(), func(file int64) bool { return file == c.File || file == c.Ledger })
+}
+
+// adoptIfDue has a standby take the book that the leader has saved with a close, if its own history is more to write than that book.
+func (c *closing) adoptIfDue() error {
+	w, book := c.writer, c.closer.Book()
+	if c.standby == nil || !c.closer.MayAdopt(c.last) {
+		return nil
+	}
+	retired := book.Store().RetiredBytes()
+	if retired+w.ownBacklog() < c.savedBytes(book.Bytes()-retired+book.Store().StowedBytes()) {
+		return nil
+	}
+	began := time.Now()
+	c.vigil.Need(slices.Concat(c.standby.inherited, c.last.Files()))
+	if err := c.closer.Adopt(c.last); err != nil {
+		return err
+	}
+	w.dropOwn()
+	c.standby.inherited = historyOf(c.last)
+	w.inherited = c.standby.inherited
+	c.vigil.Need(w.inherited)
+	c.Log.Log(w.ctx, levelOfStage(true, began), "adopted the leader's state", "as_of", c.last.AsOf, "took", time.Since(began))
+	return nil
 }
 
 // watchLead returns ErrOvertaken once the database has lost the leader's commits, or has another leader.

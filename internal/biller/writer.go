@@ -210,7 +210,10 @@ func (w *writer) lead(left *transcript.Progress) {
 	w.recorder.Lead(left)
 	w.vigil.Report(w.working)
 	w.lastLead.Store(w.session.Lead())
-	_ = w.update(w.ctx, nil, func() { w.leads = true })
+	_ = w.update(w.ctx, nil, func() {
+		w.own.keepOnly(w.state.files)
+		w.leads = true
+	})
 }
 
 func (w *writer) run() error {

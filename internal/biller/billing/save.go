@@ -169,6 +169,15 @@ func (b *Book) Load(saved State) error {
 	return b.store.Load(saved.File, b.readTotals)
 }
 
+// Replace makes the Book one that another biller has saved at the end of the window that this one has just closed. Neither
+// may have a tenant ahead. The Folder goes on as it is.
+func (b *Book) Replace(saved State) error {
+	defer b.Guard.Hold()()
+	b.rates.Clear()
+	b.store.Empty()
+	return b.Load(saved)
+}
+
 func (t *totals) append(dst []byte, names *ident.Names) []byte {
 	appendAccount := func(a account) {
 		dst = varint.AppendSized(binary.AppendVarint(dst, int64(a.window)), names.Tenants.Value(a.tenant))

@@ -52,6 +52,15 @@ func (c *Closer) Follow(now Saved) error {
 	return nil
 }
 
+// MayAdopt reports whether another biller's checkpoint is of the very state that the Closer has, at the end of a window that it has admitted.
+func (c *Closer) MayAdopt(other *Checkpoint) bool {
+	return other.Transcript == nil && other.AsOf == c.book.AsOf && other.AsOf == other.AsOf.Window(c.Window) && slices.Equal(other.Lives, c.lives) &&
+		!other.HasAhead() && !c.book.HasAhead() && len(other.Disputes)+len(c.disputes) == 0 && other.AsOf > c.book.FormerUntil && other.Rebuilt == c.book.Rebuilt
+}
+
+// Adopt replaces the book with that of such a checkpoint, so that the database has all its history. The driver must have committed nothing yet.
+func (c *Closer) Adopt(other *Checkpoint) error { return c.book.Replace(other.State) }
+
 // knowsLessThan reports whether another biller has saved its book beyond something that only this Closer found unresolved.
 func (c *Closer) knowsLessThan(other *Checkpoint) bool {
 	return slices.ContainsFunc(c.disputes, func(u billing.Unresolved) bool {

@@ -65,6 +65,33 @@ func (x *trial) relay() (last *memdb.Biller, takeovers int) {
 	return leader.Biller, takeovers
 }
 
+func TestP7AStandbyGoesOnFromABookThatItHasAdopted(t *testing.T) {
+	t.Parallel()
+	kinds := []func(uint64) billingtest.History{
+		billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked, billingtest.GenerateReuses, billingtest.GenerateMoves,
+	}
+	count, adoptions := testkit.Seeds(2**seeds), 0
+	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			x := newTrial(t, kinds[seed%5](seed).AmongTenants(1+seed%7).WithSets(seed), seed)
+			x.config.ByTenant, x.db.SavesAtClose = seed%11 == 0, true
+			x.db.Adopts = func() bool {
+				adoptions++
+				return x.r.IntN(4) > 0
+			}
+			x.land()
+			x.config.LongestSlice = x.Window / time.Duration(1+x.r.IntN(5))
+			x.config.MaxDormant *= x.r.IntN(2)
+			last, _ := x.relay()
+			x.check(t.Name())
+			x.checkExplained(t.Name(), last)
+		})
+	}
+	if adoptions < count {
+		t.Errorf("only %d chances to adopt in %d histories", adoptions, count)
+	}
+}
+
 func TestP7AStandbyGoesOnFromItsOwnState(t *testing.T) {
 	kinds := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked}
 	count, takeovers := testkit.Seeds(2**seeds), 0

@@ -74,6 +74,20 @@ func (st *Store) shardAt(part int) *Shard {
 	return &st.Shards[part]
 }
 
+// Empty drops every sandbox and the archive, so that the Store can Load again.
+func (st *Store) Empty() {
+	for i := range st.Shards {
+		sh := &st.Shards[i]
+		sh.preserve()
+		sh.packed.Release()
+		sh.Retired.Release()
+		*sh = Shard{stowed: stowage{file: sh.stowed.file}}
+	}
+	st.Unnamed, st.Runs = Shard{Unnamed: true}, nil
+	st.ForgetDepartures()
+	st.Measure()
+}
+
 // ClearPrepaid makes Prepaid false for every sandbox.
 func (st *Store) ClearPrepaid() {
 	for i := range st.Shards {

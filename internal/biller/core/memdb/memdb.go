@@ -29,6 +29,7 @@ type DB struct {
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
 	SavesAtClose  bool               // whether each window is committed with a checkpoint at its end, as a biller does
+	Adopts        func() bool        // if set, says whether a standby takes the leader's book where it can
 	Transcripts   *Transcripts       // may be nil
 
 	recoveries map[int]core.Recovery // of the last window or part
@@ -160,6 +161,12 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 		return nil
 	}
 	fresh, _ := b.Admit(outcome.Part)
+	if last := b.db.last(); b.standsBy && b.db.Adopts != nil && b.MayAdopt(last) && b.db.Adopts() {
+		if err := b.Adopt(last); err != nil {
+			return err
+		}
+		b.db.spared = last.Files()
+	}
 	err = b.db.add(fresh)
 	b.Book().Committed(b.db.Closed.Max(billing.Progress{Through: b.db.ClosedThrough}))
 	if err == nil && b.recorder != nil && fresh != nil {
