@@ -59,6 +59,10 @@ func (c *closing) commitWindow(ctx context.Context, window *core.Window) error {
 	if c.neverSaves {
 		return c.writer.commit(window, nil)
 	}
+	if c.outweighsSharedSave() {
+		c.Log.Debug("a backlog's windows will share saves", "from", window.Start)
+		c.recorder.GiveUp()
+	}
 	if ending := c.flushTranscript(window); ending != nil {
 		c.last, c.unkeptFor = c.last.Extended(ending), 0
 		c.planSave()
@@ -74,6 +78,15 @@ func (c *closing) commitWindow(ctx context.Context, window *core.Window) error {
 		return err
 	}
 	return c.saveUnkept(ctx)
+}
+
+// outweighsSharedSave reports whether later windows are sealed too, and their transcript is growing far beyond the book. One save then
+// does for many windows. The open slices do not count here: in a backlog they are of later windows, and can be many times the book.
+func (c *closing) outweighsSharedSave() bool {
+	book := c.closer.Book()
+	held := book.Bytes() + book.Store().StowedBytes()
+	return event.Time(c.queuedThrough.Load()) > book.AsOf && c.recorder.Since() < book.AsOf &&
+		(c.hasPoured(mostBooks, held) || int64(c.writer.transcriptBacklog()) > c.savedBytes(held))
 }
 
 // saveUnkept saves the book for the windows that wait, unless the next one can share that save. They wait for it only while

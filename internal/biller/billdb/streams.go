@@ -27,6 +27,10 @@ import (
 
 const streamCount = 8
 
+// flushPromptly has PostgreSQL send a large file to its disk as that is written. Otherwise the kernel keeps up to a gigabyte for 30 s,
+// or until the server's next checkpoint, and then writes it all in front of some commit's sync.
+const flushPromptly = "SET LOCAL backend_flush_after = '1MB'"
+
 // sentCounts is column sent, by stream.
 type sentCounts [streamCount]int64
 
@@ -86,6 +90,11 @@ func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page, pro
 	if err == nil && !stored {
 		err = s.db.contend(ctx, func(tx *transaction) error {
 			lasting, passing := s.sort(stream, pages)
+			if len(passing.rows) > 0 {
+				if err := tx.send(ctx, flushPromptly); err != nil {
+					return err
+				}
+			}
 			if err := s.db.insert(ctx, tx, lasting, passing); err != nil {
 				return err
 			}

@@ -68,9 +68,9 @@ func (x *trial) relay() (last *memdb.Biller, takeovers int) {
 func TestP7AStandbyGoesOnFromABookThatItHasAdopted(t *testing.T) {
 	t.Parallel()
 	kinds := []func(uint64) billingtest.History{
-		billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked, billingtest.GenerateReuses, billingtest.GenerateMoves,
+		billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked, billingtest.GenerateReboots, billingtest.GenerateMoves,
 	}
-	count, adoptions := testkit.Seeds(2**seeds), 0
+	count, adoptions := testkit.Seeds(*seeds), 0
 	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			x := newTrial(t, kinds[seed%5](seed).AmongTenants(1+seed%7).WithSets(seed), seed)

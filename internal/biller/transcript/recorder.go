@@ -147,6 +147,13 @@ func (r *Recorder) LimitLate(bytes int) {
 	r.mostLate = bytes
 }
 
+// GiveUp has it begin again with the leg after all that it has been given.
+func (r *Recorder) GiveUp() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.skipTo(r.endOfLeg(r.latest))
+}
+
 func (r *Recorder) countLate(b *billing.Batch) {
 	if len(b.Delays) == 0 || r.mostLate == 0 {
 		return

@@ -121,6 +121,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "snapshot:") {
 		t, ok = test{"biller/core", "TestBillsAreTheSameWhenSavesAreWrittenBesideLaterSlices"}, true
 	}
+	if strings.HasPrefix(b.name, "adopted:") {
+		t, ok = test{"biller/core", "TestP7AStandbyGoesOnFromABookThatItHasAdopted"}, true
+	}
 	if strings.HasPrefix(b.name, "parked:") {
 		t, ok = test{"sys/link", "TestParkedStreamsGiveEachMessageOnceAndInOrder"}, true
 	}
