@@ -35,7 +35,7 @@ func (s *Session) newBills(w *Write, next *head) *billTables {
 		onSent: w.OnStaging,
 	}
 	if s.db.dialect == postgres && !s.writesText {
-		t.staging = s.newStaging(w.OnStaging)
+		t.staging, t.sheets.paged, t.adjustments.paged = s.newStaging(w.OnStaging), true, true
 	}
 	// Each window has a number of its own, so that a follower can stop after any.
 	for _, window := range w.Windows {
@@ -65,9 +65,13 @@ func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	t.open.rowHashes[w.Start] += hash
 	t.rows += w.Weight()
 	t.addUnresolved(w)
-	rows := t.directory.deal(len(w.Lines), func(i int) string { return w.Lines[i].Tenant })
+	lines := make([]int32, len(w.Lines))
+	rows := t.directory.deal(len(w.Lines), func(i int) string {
+		lines[i] = int32(w.Lines[i].Lines.Len())
+		return w.Lines[i].Tenant
+	})
 	if t.staging != nil {
-		t.staging.add(w, rows, t)
+		t.staging.add(w, rows, lines, t)
 	} else {
 		t.addText(w, rows)
 	}

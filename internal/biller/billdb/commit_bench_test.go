@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -26,6 +27,13 @@ var roundTrip = flag.Duration("round-trip", 7*time.Millisecond, "to PostgreSQL, 
 // fleetRows returns the rows of a million tenants' sandboxes, which have two dimensions of eight values and a further size.
 // Three in five have a meter. So many of them run for only a part of the hour.
 func fleetRows(sandboxes int, partly float64) []billing.Line {
+	rows, ledger := fleetLedger(sandboxes, partly)
+	rows.finish(ledger)
+	return slices.DeleteFunc(rows, func(row billing.Line) bool { return row.Events == 0 })
+}
+
+// fleetLedger is fleetRows, before the lines are finished.
+func fleetLedger(sandboxes int, partly float64) (numberedRows, *lines.Ledger) {
 	var dimensions [64]sets.Dimensions
 	for i := range dimensions {
 		dimensions[i] = sets.Dimensions(fmt.Sprintf(`{"gpu_type":"type-%d","region":"region-%d"}`, i/8, i%8))
@@ -48,8 +56,44 @@ func fleetRows(sandboxes int, partly float64) []billing.Line {
 		}
 	}
 	clerk.Flush()
-	rows.finish(clerk.Ledger)
-	return slices.DeleteFunc(rows, func(row billing.Line) bool { return row.Events == 0 })
+	return rows, clerk.Ledger
+}
+
+// BenchmarkLines gives the least CPU time of five tries at each step from the sums of ten million sandboxes to their pages, with no server.
+func BenchmarkLines(b *testing.B) {
+	rows, ledger := fleetLedger(10_000_000, 0.06)
+	session, least := load(b, openNew(b, b.TempDir()+"/bills.db")), map[string]time.Duration{}
+	timed := func(step string, do func()) {
+		runtime.GC()
+		began := cpuTime()
+		do()
+		least[step] = min(cmp.Or(least[step], time.Hour), cpuTime()-began)
+	}
+	session.directory.begin()
+	for i := range rows {
+		session.directory.sheetOf(rows[i].Tenant)
+	}
+	session.directory.finish()
+	closing := ledger.Close()
+	for range 5 {
+		timed("finish", func() { rows.finishWith(closing) })
+		window := hour(0).Windows[0]
+		for stripe := range lines.Stripes { // as a Book orders them
+			for i := stripe; i < len(rows); i += lines.Stripes {
+				if rows[i].Events > 0 {
+					window.Lines = append(window.Lines, rows[i])
+				}
+			}
+		}
+		bills := session.newBills(new(Write), new(head))
+		bills.staging = session.newStaging(nil)
+		timed("deal", func() { bills.add(window, 0) })
+		timed("encode", func() { testkit.Check(b, (&pageWriter{staging: bills.staging, to: io.Discard}).writeAll()) })
+	}
+	for step, took := range least {
+		b.ReportMetric(took.Seconds()*1e3, step+"-cpu-ms")
+	}
+	b.ReportMetric(0, "ns/op")
 }
 
 // serve starts a PostgreSQL with its default settings, and returns a URL that leads there with a delay.

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // A window's fingerprint is a hash of its rows, their lines, its losses and drops, and the previous fingerprint.
@@ -49,6 +50,11 @@ func hashRows(rows []billing.Line) int64 {
 		var sum uint64
 		var content []byte
 		for i := first; i < end; i++ {
+			if (i-first)%warm.Together == 0 {
+				for next := i; next < min(i+warm.Together, end); next++ {
+					warm.Name(rows[next].Tenant)
+				}
+			}
 			content = rows[i].AppendContent(content[:0])
 			sum += xxh3.Hash(content)
 		}

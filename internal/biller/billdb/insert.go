@@ -19,6 +19,8 @@ type table struct {
 	staged bool
 	// columns are given for a table that can be large, so that PostgreSQL gets it as a stream.
 	columns []string
+	// paged says that the rows are sheets of pages: four numbers, and no text.
+	paged bool
 	// batches make further rows, of which there may be too many to hold at once. None is empty.
 	batches []func() ([][]any, error)
 }
@@ -83,6 +85,8 @@ func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) (er
 		case len(t.rows)+len(t.batches) == 0:
 		case db.dialect == postgres && t.isLarge():
 			err = copyIn(ctx, tx, t)
+		case t.paged:
+			err = insertPaged(ctx, tx, t)
 		default:
 			err = db.insertValues(ctx, tx, t)
 		}
@@ -91,6 +95,20 @@ func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) (er
 		}
 	}
 	return nil
+}
+
+// insertPaged gives PostgreSQL an array for each column. Thousands of rows of parameters would take it longer to plan than to insert.
+func insertPaged(ctx context.Context, tx *transaction, t *table) error {
+	arrays := make([]any, 4)
+	for column := range arrays {
+		var text []byte
+		for _, row := range t.rows {
+			text = strconv.AppendInt(append(text, ','), row[column].(int64), 10)
+		}
+		arrays[column] = "{" + string(text[1:]) + "}"
+	}
+	const numbers = "unnest(CAST($1 AS BIGINT[])), unnest(CAST($2 AS BIGINT[])), unnest(CAST($3 AS BIGINT[])), unnest(CAST($4 AS BIGINT[]))"
+	return tx.run(ctx, statement{query: "INSERT INTO " + t.name + " SELECT " + numbers + ", ''", args: arrays, table: t.name, each: 1})
 }
 
 func (db *DB) insertValues(ctx context.Context, tx *transaction, t *table) error {

@@ -39,8 +39,9 @@ func (r numberedRows) Complete(a lines.Account, sizes, meters []lines.Named, lis
 	r[a.Tenant].Sizes, r[a.Tenant].Meters, r[a.Tenant].Lines = sizes, meters, list
 }
 
-func (r numberedRows) finish(ledger *lines.Ledger) {
-	closing := ledger.Close()
+func (r numberedRows) finish(ledger *lines.Ledger) { r.finishWith(ledger.Close()) }
+
+func (r numberedRows) finishWith(closing lines.Closing) {
 	testkit.OK(spread.Tasks(runtime.GOMAXPROCS(0), lines.Stripes, func(_, i int) error { return closing.Finish(i, r) }))
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -38,12 +38,14 @@ type staging struct {
 	batch       int64
 	after       int64         // the number of the last commit
 	sheets      []stagedSheet // of rows
-	adjusting   []adjustingWindow
-	adjustments *table  // adjustment_sheets, which gains its rows as they are staged
-	starts      []int64 // of their windows
-	batches     table   // line_batches
-	lines       int     // about how many rows and lines they have
-	leastSheets int     // with those of the adjustments
+	taken       atomic.Int64  // of those, by the sessions
+	adjusting   []*adjustingWindow
+	adding      sync.Mutex // guards adjustments
+	adjustments *table     // adjustment_sheets, which gains its rows as they are staged
+	starts      []int64    // of their windows
+	batches     table      // line_batches
+	lines       int        // about how many rows and lines they have
+	leastSheets int        // with those of the adjustments
 	pages       atomic.Int64
 	fragments   atomic.Int64      // of those, which are the table's rows
 	onSent      func(pages int64) // may be nil
@@ -53,14 +55,16 @@ type staging struct {
 type adjustingWindow struct {
 	*core.Window
 	commitNumber int64
+	reader       *billing.AdjustmentReader
+	sheets       int64 // so far; guarded by staging.adding
 }
 
-// stagedSheet is the rows of one sheet, or as many adjustments.
+// stagedSheet is the rows of one sheet, or as many adjustments. If it has many lines, several sessions write a share of its pages each.
 type stagedSheet struct {
-	window *core.Window
-	number int64 // as in table bill_pages
-	count  int
-	row    func(i int) *billing.Line
+	window        *core.Window
+	number        int64   // as in table bill_pages
+	rows          []int32 // in the window's Lines
+	share, shares int
 }
 
 func (s *Session) newStaging(onSent func(pages int64)) *staging {
@@ -70,17 +74,24 @@ func (s *Session) newStaging(onSent func(pages int64)) *staging {
 // isEmpty is true of nil too, which SQLite has.
 func (s *staging) isEmpty() bool { return s == nil || len(s.starts) == 0 }
 
-// add plans the pages of a window, whose rows have been dealt. It gives table sheets its rows.
-func (s *staging) add(w *core.Window, rows dealt, t *billTables) {
+// add plans the pages of a window, whose rows have been dealt and have so many lines each. It gives table sheets its rows.
+func (s *staging) add(w *core.Window, rows dealt, lines []int32, t *billTables) {
 	start, first := int64(w.Start), len(s.sheets)
 	for number := range rows.ends {
 		if own := rows.onSheet(number); len(own) > 0 {
-			s.sheets = append(s.sheets, stagedSheet{w, int64(number), len(own), func(i int) *billing.Line { return &w.Lines[own[i]] }})
+			total := 0
+			for _, i := range own {
+				total += int(lines[i])
+			}
+			shares := 1 + total/linesPerSession
+			for share := range shares {
+				s.sheets = append(s.sheets, stagedSheet{w, int64(number), own, share, shares})
+			}
 			t.sheets.add(start, int64(number), t.commitNumber, int64(w.End), "")
 		}
 	}
 	if w.Adjustments.Len() > 0 {
-		s.adjusting, s.adjustments = append(s.adjusting, adjustingWindow{w, t.commitNumber}), &t.adjustments
+		s.adjusting, s.adjustments = append(s.adjusting, &adjustingWindow{Window: w, commitNumber: t.commitNumber, reader: w.Adjustments.Reader()}), &t.adjustments
 	}
 	if len(s.sheets) > first || w.Adjustments.Len() > 0 {
 		s.starts, s.lines = append(s.starts, start), s.lines+w.Weight()+w.Adjustments.Len()
@@ -89,57 +100,31 @@ func (s *staging) add(w *core.Window, rows dealt, t *billTables) {
 	}
 }
 
-// allSheets yields those of the rows, and then makes those of the adjustments, one at a time.
-func (s *staging) allSheets(yield func(*stagedSheet, error) bool) {
-	for i := range s.sheets {
-		if !yield(&s.sheets[i], nil) {
-			return
-		}
-	}
-	for _, w := range s.adjusting {
-		var number int64
-		for own, err := range w.Adjustments.Batches(pagedTenants) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			s.adjustments.add(int64(w.Start), int64(own[0].For), number, w.commitNumber, "")
-			if !yield(&stagedSheet{w.Window, -1 - number, len(own), func(i int) *billing.Line { return &own[i].Line }}, nil) {
-				return
-			}
-			number++
-		}
-	}
+// addAdjustmentSheet gives table adjustment_sheets a row, and returns the sheet's number in table bill_pages.
+func (s *staging) addAdjustmentSheet(w *adjustingWindow, adjusted event.Time) int64 {
+	s.adding.Lock()
+	defer s.adding.Unlock()
+	s.adjustments.add(int64(w.Start), int64(adjusted), w.sheets, w.commitNumber, "")
+	w.sheets++
+	return -w.sheets
 }
-
-// nextSheet returns nil after the last. It is safe for concurrent use.
-type nextSheet func() (*stagedSheet, error)
 
 // write stages the pages. Each session takes the next sheet when it is ready for one.
 func (s *staging) write(ctx context.Context) error {
 	if s.isEmpty() {
 		return nil
 	}
-	var taking sync.Mutex
-	pull, stop := iter.Pull2(s.allSheets)
-	defer stop()
-	next := func() (*stagedSheet, error) {
-		taking.Lock()
-		defer taking.Unlock()
-		sheet, err, _ := pull()
-		return sheet, err
-	}
 	return s.db.pastFrozen(ctx, func() error {
 		group, ctx := errgroup.WithContext(ctx)
 		for range min(1+s.lines/linesPerSession, stageSessions, s.leastSheets) {
-			group.Go(func() error { return s.copySheets(ctx, next) })
+			group.Go(func() error { return s.copySheets(ctx) })
 		}
 		return group.Wait()
 	})
 }
 
 // copySheets makes one round trip. The server stores the first pages while the later ones are encoded.
-func (s *staging) copySheets(ctx context.Context, next nextSheet) error {
+func (s *staging) copySheets(ctx context.Context) error {
 	// The server runs the last statement without waiting for the client, so a biller that freezes holds no lock on the head.
 	// It waits for whoever has locked the head, since most such transactions leave the commit's number alone.
 	// Without the BEGIN, a server that refused the pages would report itself idle, and a pooler would pass it on in the middle of one.
@@ -154,7 +139,7 @@ func (s *staging) copySheets(ctx context.Context, next nextSheet) error {
 	from, to := io.Pipe()
 	encoded := make(chan error, 1)
 	go func() {
-		err := (&pageWriter{staging: s, to: to}).writeAll(next)
+		err := (&pageWriter{staging: s, to: to}).writeAll()
 		_ = to.CloseWithError(err)
 		encoded <- err
 	}()

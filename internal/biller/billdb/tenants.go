@@ -4,20 +4,38 @@ import (
 	"context"
 	"database/sql"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // directory knows the sheet of each tenant in the table named tenants.
 type directory struct {
 	perSheet int
-	sheets   map[string]int32
-	last     *lastSheet
+	*storedTenants
 	// added has the tenants that the transaction in progress adds, and rows their rows.
 	added map[string]int32
 	rows  table
+}
+
+// storedTenants is the rows of that table. A Session shares them with those that follow from it.
+type storedTenants struct {
+	names  ident.Table[string]
+	sheets []int32 // by the number of the name
+	last   lastSheet
+}
+
+// find is safe for concurrent use.
+func (t *storedTenants) find(tenant string) (sheet int32, known bool) {
+	number, known := t.names.Find(tenant)
+	if !known {
+		return 0, false
+	}
+	return t.sheets[number], true
 }
 
 // lastSheet is the one with the highest number. An earlier release may have put more or fewer tenants on each.
@@ -28,8 +46,8 @@ type lastSheet struct {
 
 // load reads the tenants that the directory lacks. They come in order, so it can be called again after a failure.
 func (d *directory) load(ctx context.Context, q querier, perSheet int) error {
-	if d.sheets == nil {
-		*d = directory{perSheet: perSheet, sheets: map[string]int32{}, last: new(lastSheet)}
+	if d.storedTenants == nil {
+		*d = directory{perSheet: perSheet, storedTenants: new(storedTenants)}
 	}
 	_, err := all(ctx, q, "SELECT name, sheet FROM tenants WHERE number >= $1 ORDER BY number", []any{int64(len(d.sheets))}, func(rows *sql.Rows) (struct{}, error) {
 		var name string
@@ -57,9 +75,11 @@ func (d *directory) finish() {
 }
 
 func (d *directory) keep(tenant string, sheet int32) {
-	d.sheets[tenant] = sheet
+	if number := d.names.Number(tenant, strings.Clone); int(number) == len(d.sheets) {
+		d.sheets = append(d.sheets, sheet)
+	}
 	if sheet > d.last.number {
-		*d.last = lastSheet{number: sheet}
+		d.last = lastSheet{number: sheet}
 	}
 	if sheet == d.last.number {
 		d.last.tenants++
@@ -75,7 +95,7 @@ func (d *directory) count() int64 { return int64(len(d.sheets) + len(d.added)) }
 
 // sheetOf adds the tenant if it is new.
 func (d *directory) sheetOf(tenant string) int32 {
-	sheet, known := d.sheets[tenant]
+	sheet, known := d.find(tenant)
 	if !known {
 		sheet, known = d.added[tenant]
 	}
@@ -148,10 +168,21 @@ func (d *directory) sheetsOf(lines int, tenant func(line int) string) []int32 {
 	const unknown = -1
 	sheets := make([]int32, lines)
 	inParts(lines, lines/linesPerTask, func(first, end int) {
-		for i := first; i < end; i++ {
-			var known bool
-			if sheets[i], known = d.sheets[tenant(i)]; !known {
-				sheets[i] = unknown
+		var room [warm.Together]string
+		for ; first < end; first += len(room) {
+			names := room[:min(len(room), end-first)]
+			for i := range names {
+				names[i] = tenant(first + i)
+			}
+			for _, name := range names {
+				warm.Name(name)
+			}
+			ident.WarmNumbers(&d.names, names)
+			for i, name := range names {
+				var known bool
+				if sheets[first+i], known = d.find(name); !known {
+					sheets[first+i] = unknown
+				}
 			}
 		}
 	})

@@ -2,13 +2,13 @@ package billing
 
 import (
 	"cmp"
-	"container/heap"
 	"encoding/binary"
 	"errors"
 	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
@@ -23,9 +23,10 @@ type Adjustment struct {
 }
 
 // Adjustments is those of a Bill. A passed host's return brings one for each of its tenants and missed windows, which need
-// not fit in memory. So they wait on sorted tapes, which are merged as they are read. The zero value has none.
+// not fit in memory. So they wait on tapes, each in order of windows, which are merged as they are read.
+// The zero value has none.
 //
-//	record  window | tenant text | Usage | named, for the sizes | named, for the meters
+//	record  window (8) | tenant text | Usage | named, for the sizes | named, for the meters
 type Adjustments struct {
 	tapes   []*lines.Tape
 	tenants []adjustedTenant
@@ -64,110 +65,120 @@ func (a *Adjustments) Drop(drops func(tenant string) bool) {
 	a.dropped = dropped
 }
 
-// Batches yields them by window and then tenant, so many at a time at most. A batch is for one window, and stays valid.
-// They may be in a scratch file, so the Book must not have been discarded.
+// Batches yields what a Reader gives. A batch is valid only until the next.
 func (a *Adjustments) Batches(most int) iter.Seq2[[]Adjustment, error] {
 	return func(yield func([]Adjustment, error) bool) {
-		heads, err := a.open()
-		var batch []Adjustment
-		for left := a.count; err == nil && len(heads) > 0; err = heads.advance() {
-			least := heads[0]
-			if a.dropped[least.tenant] {
-				continue
+		var batch AdjustmentBatch
+		for reader := a.Reader(); ; {
+			some, err := reader.Next(&batch, most)
+			if err == nil && len(some) == 0 || !yield(some, err) || err != nil {
+				return
 			}
-			if len(batch) == most || len(batch) > 0 && batch[0].For != least.window {
-				if !yield(batch, nil) {
-					return
-				}
-				batch = make([]Adjustment, 0, min(len(batch), left))
-			}
-			batch, left = append(batch, least.decode()), left-1
-		}
-		if err != nil {
-			yield(nil, err)
-		} else if len(batch) > 0 {
-			yield(batch, nil)
 		}
 	}
 }
 
-// All returns what Batches yields, for a caller that knows them to be few.
+// All returns them by window and then tenant, for a caller that knows them to be few.
 func (a *Adjustments) All() (all []Adjustment, err error) {
-	for batch, err := range a.Batches(a.count) {
+	for batch, err := range a.Batches(max(a.count, 1)) {
 		if err != nil {
 			return nil, err
 		}
 		all = append(all, batch...)
 	}
+	slices.SortFunc(all, func(a, b Adjustment) int {
+		return cmp.Or(cmp.Compare(a.For, b.For), strings.Compare(a.Tenant, b.Tenant))
+	})
 	return all, nil
 }
 
-// adjustmentKey is what adjustments are sorted by.
-type adjustmentKey struct {
-	window event.Time
-	tenant string
-}
+// AdjustmentReader gives each of some Adjustments once, in order of their windows. It is safe for concurrent use.
+type AdjustmentReader struct {
+	dropped map[string]bool
 
-func (k *adjustmentKey) compare(other *adjustmentKey) int {
-	if k.window != other.window {
-		return cmp.Compare(k.window, other.window)
-	}
-	return strings.Compare(k.tenant, other.tenant)
+	mu    sync.Mutex
+	heads []tapeHead // of the tapes that have not ended
+	err   error
 }
 
 // tapeHead is a tape's next adjustment.
 type tapeHead struct {
 	tape *lines.TapeReader
-	adjustmentKey
-	rest varint.Reader // of its record
+	tapeRecord
+}
+
+type tapeRecord struct {
+	data []byte // nil at the tape's end
 	list lines.List
 }
 
-// next reports false at the tape's end.
-func (h *tapeHead) next() (bool, error) {
-	record, list, err := h.tape.Next()
-	h.rest, h.list = varint.NewReader(record), list
-	h.adjustmentKey = adjustmentKey{event.Time(h.rest.Int()), ident.Borrow(h.rest.Sized())}
-	return record != nil, err
+func (r *tapeRecord) window() event.Time { return event.Time(binary.LittleEndian.Uint64(r.data)) }
+
+// tenant also returns the rest of the record.
+func (r *tapeRecord) tenant() (string, varint.Reader) {
+	rest := varint.NewReader(r.data[8:])
+	tenant := ident.Borrow(rest.Sized())
+	return tenant, rest
 }
 
-func (h *tapeHead) decode() Adjustment {
-	return Adjustment{h.window, Line{h.tenant, readUsage(&h.rest), lines.ReadNamed(nil, &h.rest), lines.ReadNamed(nil, &h.rest), h.list}}
+// Reader returns one at the first adjustment. Some may be in a scratch file, so the Book must not have been discarded.
+func (a *Adjustments) Reader() *AdjustmentReader {
+	r := &AdjustmentReader{dropped: a.dropped, heads: make([]tapeHead, len(a.tapes))}
+	for i := 0; i < len(a.tapes) && r.err == nil; i++ { // no tape is empty
+		head := &r.heads[i]
+		head.tape = a.tapes[i].Reader()
+		head.data, head.list, r.err = head.tape.Next()
+	}
+	return r
 }
 
-// tapeHeads is a heap.
-type tapeHeads []*tapeHead
-
-func (h *tapeHeads) Len() int           { return len(*h) }
-func (h *tapeHeads) Less(i, j int) bool { return (*h)[i].compare(&(*h)[j].adjustmentKey) < 0 }
-func (h *tapeHeads) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *tapeHeads) Push(head any)      { *h = append(*h, head.(*tapeHead)) }
-
-func (h *tapeHeads) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
+// AdjustmentBatch is the memory in which one goroutine gets adjustments. The zero value is ready.
+type AdjustmentBatch struct {
+	records []tapeRecord
+	decoded []Adjustment
 }
 
-func (a *Adjustments) open() (heads tapeHeads, err error) {
-	for _, tape := range a.tapes {
-		head := &tapeHead{tape: tape.Reader()}
-		if _, err := head.next(); err != nil { // no tape is empty
-			return nil, err
+// Next returns at most so many, all for one window and in no order, or none at the end. They stay until the batch is used again.
+func (r *AdjustmentReader) Next(batch *AdjustmentBatch, most int) (_ []Adjustment, err error) {
+	if batch.records, err = r.take(batch.records[:0], most); err != nil {
+		return nil, err
+	}
+	batch.decoded = slices.Grow(batch.decoded[:0], len(batch.records))[:len(batch.records)]
+	for i := range batch.records {
+		record, a := &batch.records[i], &batch.decoded[i]
+		tenant, rest := record.tenant()
+		a.For, a.Tenant, a.Lines, a.Usage = record.window(), tenant, record.list, readUsage(&rest)
+		a.Sizes = lines.ReadNamed(nil, &rest)
+		a.Meters = lines.ReadNamed(nil, &rest)
+	}
+	return batch.decoded, nil
+}
+
+// take is the part of Next that only one goroutine can do at a time.
+func (r *AdjustmentReader) take(records []tapeRecord, most int) ([]tapeRecord, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(records) == 0 && len(r.heads) > 0 && r.err == nil {
+		window := event.MaxTime
+		for i := range r.heads {
+			window = min(window, r.heads[i].window())
 		}
-		heap.Push(&heads, head)
+		for i := range r.heads {
+			for head := &r.heads[i]; r.err == nil && len(records) < most && head.data != nil && head.window() == window; {
+				if len(r.dropped) == 0 || !r.isDropped(&head.tapeRecord) {
+					records = append(records, head.tapeRecord)
+				}
+				head.data, head.list, r.err = head.tape.Next()
+			}
+		}
+		r.heads = slices.DeleteFunc(r.heads, func(head tapeHead) bool { return head.data == nil })
 	}
-	return heads, nil
+	return records, r.err
 }
 
-// advance passes the least adjustment.
-func (h *tapeHeads) advance() error {
-	more, err := (*h)[0].next()
-	if more {
-		heap.Fix(h, 0)
-	} else {
-		heap.Pop(h)
-	}
-	return err
+func (r *AdjustmentReader) isDropped(record *tapeRecord) bool {
+	tenant, _ := record.tenant()
+	return r.dropped[tenant]
 }
 
 // join adds those of other tenants.
@@ -184,19 +195,24 @@ type adjustmentWriter struct {
 
 	unsorted []unsortedAdjustment
 	records  []byte
+	windows  map[event.Time]int32 // one more than the index in unsorted of the last for each
 }
 
 type unsortedAdjustment struct {
-	adjustmentKey
-	from, to int // in the records
+	from, to int   // in the records
+	before   int32 // one more than the index of the previous one for its window, or 0
 	list     lines.List
 }
 
 func (w *adjustmentWriter) add(a *Adjustment) {
+	if w.windows == nil {
+		w.windows = map[event.Time]int32{}
+	}
 	from := len(w.records)
-	dst := a.append(varint.AppendSized(binary.AppendVarint(w.records, int64(a.For)), a.Tenant))
+	dst := a.append(varint.AppendSized(binary.LittleEndian.AppendUint64(w.records, uint64(a.For)), a.Tenant))
 	w.records = lines.AppendNamed(lines.AppendNamed(dst, a.Sizes), a.Meters)
-	w.unsorted = append(w.unsorted, unsortedAdjustment{adjustmentKey{a.For, a.Tenant}, from, len(w.records), a.Lines})
+	w.unsorted = append(w.unsorted, unsortedAdjustment{from, len(w.records), w.windows[a.For], a.Lines})
+	w.windows[a.For] = int32(len(w.unsorted))
 	if n := len(w.tenants); n == 0 || w.tenants[n-1].name != a.Tenant {
 		w.tenants = append(w.tenants, adjustedTenant{name: a.Tenant})
 	}
@@ -211,15 +227,14 @@ func (w *adjustmentWriter) flush() {
 	if len(w.unsorted) == 0 {
 		return
 	}
-	order := make([]*unsortedAdjustment, len(w.unsorted))
-	for i := range order {
-		order[i] = &w.unsorted[i]
-	}
-	slices.SortFunc(order, func(a, b *unsortedAdjustment) int { return a.compare(&b.adjustmentKey) })
 	tape := w.newTape()
-	for i := 0; i < len(order) && w.err == nil; i++ {
-		w.err = tape.Add(w.records[order[i].from:order[i].to], order[i].list)
+	for _, window := range slices.Sorted(maps.Keys(w.windows)) {
+		for at := w.windows[window]; at != 0 && w.err == nil; at = w.unsorted[at-1].before {
+			a := &w.unsorted[at-1]
+			w.err = tape.Add(w.records[a.from:a.to], a.list)
+		}
 	}
 	w.err = errors.Join(w.err, tape.Finish())
 	w.tapes, w.unsorted, w.records = append(w.tapes, tape), w.unsorted[:0], w.records[:0]
+	clear(w.windows)
 }

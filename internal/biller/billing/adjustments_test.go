@@ -48,19 +48,19 @@ func TestBug5105AWindowsAdjustmentsNeedNotFitInMemory(t *testing.T) {
 	}
 
 	bill.Adjustments.Drop(func(tenant string) bool { return tenant == "0999" })
-	read := 0
+	read, last := 0, map[string]event.Time{}
 	for batch, err := range bill.Adjustments.Batches(256) {
 		testkit.Check(t, err)
 		for _, a := range batch {
 			row := testkit.Must(a.RowWithLines(0, 0))
-			if a.For != billingtest.Start.Add(time.Duration(read/(tenants-1))*time.Second) || a.Tenant != fmt.Sprintf("%04d", read%(tenants-1)) ||
+			if a.For != billingtest.Start.Add(time.Duration(read/(tenants-1))*time.Second) || last[a.Tenant] == a.For || a.Tenant >= "0999" ||
 				row.RunningUS.Int64() != 1e6 || row.SizesUS["gpu"].Int64() != 2e6 || len(row.Lines) != 1 || row.Lines[0].Dimensions["region"] != "eu" {
 				t.Fatalf("adjustment %d is for %v: %+v", read, a.For, row)
 			}
-			read++
+			read, last[a.Tenant] = read+1, a.For
 		}
 	}
-	if read != (tenants-1)*missed || bill.Adjustments.Len() != read {
+	if read != (tenants-1)*missed || len(last) != tenants-1 || bill.Adjustments.Len() != read {
 		t.Errorf("%d of %d adjustments were read", read, bill.Adjustments.Len())
 	}
 }

@@ -250,8 +250,8 @@ func (b *Book) readTotals(r *varint.Reader) {
 
 func (u *Usage) append(dst []byte) []byte {
 	dst = u.Running.Append(binary.AppendUvarint(dst, u.Events))
-	for _, sum := range u.Sized {
-		dst = sum.Append(dst)
+	for i := range u.Sized {
+		dst = u.Sized[i].Append(dst)
 	}
 	return dst
 }

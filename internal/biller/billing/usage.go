@@ -3,11 +3,14 @@ package billing
 import (
 	"encoding/binary"
 	"math/big"
+	"runtime"
+	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -69,13 +72,29 @@ type Line struct {
 	Lines  lines.List
 }
 
+// WarmLines fetches some scattered rows, and what they refer to.
+func WarmLines(rows []*Line) {
+	for _, row := range rows {
+		warm.Slice(unsafe.Slice(row, 1))
+		runtime.KeepAlive(row.Lines.Hash() + 1)
+	}
+	for _, row := range rows {
+		warm.Name(row.Tenant)
+		warm.Slice(row.Sizes[:min(len(row.Sizes), 1)])
+		warm.Slice(row.Meters[:min(len(row.Meters), 1)])
+	}
+	for _, row := range rows {
+		row.Lines.Warm()
+	}
+}
+
 // AppendContent appends bytes that differ for any two different rows, so that the rows can be hashed.
 func (l *Line) AppendContent(dst []byte) []byte {
 	dst = varint.AppendSized(dst, l.Tenant)
 	dst = binary.AppendUvarint(dst, l.Events)
 	dst = l.Running.Append(dst)
-	for _, sum := range l.Sized {
-		dst = sum.Append(dst)
+	for i := range l.Sized {
+		dst = l.Sized[i].Append(dst)
 	}
 	dst = lines.AppendNamed(dst, l.Sizes)
 	dst = lines.AppendNamed(dst, l.Meters)

@@ -81,5 +81,23 @@ func (r *Reader) Take(n int) []byte {
 	return r.data[r.at-n : r.at]
 }
 
+// Peek returns the next eight bytes as a little-endian number, with zeros for any past the end. It consumes none.
+func (r *Reader) Peek() (v uint64) {
+	if len(r.data)-r.at >= 8 {
+		return binary.LittleEndian.Uint64(r.data[r.at:])
+	}
+	for i := len(r.data) - 1; i >= r.at; i-- {
+		v = v<<8 | uint64(r.data[i])
+	}
+	return v
+}
+
+// Skip passes n bytes.
+func (r *Reader) Skip(n int) {
+	if r.Check(uint(n) <= uint(r.Len())) {
+		r.at += n
+	}
+}
+
 // Sized reads a length and then that many bytes.
 func (r *Reader) Sized() []byte { return r.Take(r.UpTo(r.Len())) }

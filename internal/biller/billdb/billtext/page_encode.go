@@ -2,11 +2,11 @@ package billtext
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"strconv"
 	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
@@ -36,51 +36,41 @@ type PageEncoder struct {
 	reader            lines.Reader
 	tenants           []byte
 	dimensions, names wordList
-	digits            []byte // in hex
-	count             int    // of the records
+	digits            digitWriter
+	count             int // of the records
 }
 
 // wordList is the sets of dimensions or the names that a page has.
 type wordList struct {
-	text  []byte
-	count int64
-	page  int // counts the pages that have been ended
-	known map[string]*word
-	// recent spares the map, since most records have the same few names.
-	recent [4]struct {
-		text string
-		*word
-	}
+	text    []byte
+	indices map[string]int64
+	recent  ident.Recent[int64]
 }
 
-// indexOf adds a text's stored form if the page lacks it.
+// indexOf adds a text's stored form if the page lacks it. The text must stay valid until the page ends.
 func (l *wordList) indexOf(text string, stored func(string) string) int64 {
-	recent := &l.recent[len(text)%len(l.recent)]
-	if recent.word == nil || recent.text != text {
-		w := l.known[text]
-		if w == nil {
-			if l.known == nil {
-				l.known = map[string]*word{}
-			}
-			w = &word{quoted: appendQuoted(nil, stored(text)), piece: -1}
-			l.known[strings.Clone(text)] = w
+	index, known := l.recent.Find(text)
+	if known {
+		return *index
+	}
+	if *index, known = l.indices[text]; !known {
+		if l.indices == nil {
+			l.indices = map[string]int64{}
 		}
-		recent.text, recent.word = text, w
+		*index = int64(len(l.indices))
+		l.indices[text], l.text = *index, appendQuoted(append(l.text, ','), stored(text))
 	}
-	if recent.piece != l.page {
-		recent.piece, recent.index = l.page, l.count
-		l.text = append(append(l.text, ','), recent.quoted...)
-		l.count++
-	}
-	return recent.index
+	return *index
 }
 
 // end appends the list as JSON, and empties it.
 func (l *wordList) end(dst []byte) []byte {
-	dst = appendList(dst, l.text)
-	if l.text, l.count, l.page = l.text[:0], 0, l.page+1; len(l.known) > linesPerPiece {
-		l.known = nil
+	dst, l.text = appendList(dst, l.text), l.text[:0]
+	if len(l.indices) > linesPerPiece {
+		l.indices = nil
 	}
+	clear(l.indices)
+	l.recent.Clear()
 	return dst
 }
 
@@ -95,84 +85,72 @@ func (e *PageEncoder) Len() int { return e.count }
 // AddRow adds a row whose lines, if it has any, begin on some page.
 func (e *PageEncoder) AddRow(row *billing.Line, firstPage int) {
 	e.addTenant(row.Tenant)
-	factor := e.addTime(&lines.Time{row.Running, row.Sized[rules.VCPU], row.Sized[rules.Memory]}, row.Sizes)
-	e.digits = strconv.AppendUint(append(e.digits, betweenNumbers...), row.Events, 10)
-	e.addNumber(int64(row.Lines.Len()))
-	e.addNumber(int64(firstPage))
+	factor := e.addTime(betweenTenants, &row.Running, &row.Sized[rules.VCPU], &row.Sized[rules.Memory], row.Sizes)
+	e.digits.add(betweenNumbers[0], row.Events)
+	e.digits.add(betweenNumbers[0], uint64(row.Lines.Len()))
+	e.digits.add(betweenNumbers[0], uint64(firstPage))
 	e.addAmounts(row.Sizes, row.Meters, factor)
 }
 
 // AddLines adds one part of a row's lines.
 func (e *PageEncoder) AddLines(row *billing.Line, part int) error {
 	e.addTenant(row.Tenant)
-	first := e.count
+	before := betweenTenants
 	return e.reader.Each(row.Lines.Part(part), func(l *lines.Line) error {
-		if e.count > first {
-			e.digits = append(e.digits, betweenRecords...)
-		}
-		factor := e.addTime(&l.Time, l.Sizes)
-		e.addNumber(e.dimensions.indexOf(string(l.Dimensions), storedDimensions))
+		factor := e.addTime(before, &l.Time[0], &l.Time[1], &l.Time[2], l.Sizes)
+		e.digits.add(betweenNumbers[0], uint64(e.dimensions.indexOf(string(l.Dimensions), storedDimensions)))
 		e.addAmounts(l.Sizes, l.Meters, factor)
+		before = betweenRecords
 		return nil
 	})
 }
 
 func (e *PageEncoder) addTenant(tenant string) {
-	if e.count > 0 {
-		e.digits = append(e.digits, betweenTenants...)
-	}
 	e.tenants = appendQuoted(append(e.tenants, ','), Escape(tenant))
 }
 
-// addTime begins a record, and returns its factor. That is the unit if the sandboxes ran for the whole window,
+// addTime begins a record after a letter, and returns its factor. That is the unit if the sandboxes ran for the whole window,
 // or else the running time if they all had one size.
-func (e *PageEncoder) addTime(time *lines.Time, sizes []lines.Named) (factor int64) {
-	running, _ := time[0].Int64()
+func (e *PageEncoder) addTime(before string, running, vcpu, memory *billing.Sum, sizes []lines.Named) (factor int64) {
+	divides := func(factor int64) bool {
+		all := factor > 0 && isMultiple(running, factor) && isMultiple(vcpu, factor) && isMultiple(memory, factor)
+		for i := 0; all && i < len(sizes); i++ {
+			all = isMultiple(&sizes[i].Sum, factor)
+		}
+		return all
+	}
 	stored := int64(0)
-	if factor = e.Unit; !divides(factor, time, sizes) {
-		if factor = running; !divides(factor, time, sizes) {
+	if factor = e.Unit; !divides(factor) {
+		if factor, _ = running.Int64(); !divides(factor) {
 			factor = 1
 		}
 		stored = factor
 	}
-	e.digits = strconv.AppendInt(e.digits, stored, 10)
-	for i := range time {
-		e.addSum(&time[i], factor)
+	letter := before[0]
+	if e.count++; e.count == 1 {
+		letter = noLetter
 	}
-	e.count++
+	e.digits.add(letter, uint64(stored))
+	e.addSum(running, factor)
+	e.addSum(vcpu, factor)
+	e.addSum(memory, factor)
 	return factor
 }
 
-func divides(factor int64, time *lines.Time, sizes []lines.Named) bool {
-	isMultiple := func(sum *billing.Sum) bool {
-		n, fits := sum.Int64()
-		return fits && n%factor == 0
-	}
-	all := factor > 0 && isMultiple(&time[0]) && isMultiple(&time[1]) && isMultiple(&time[2])
-	for i := 0; all && i < len(sizes); i++ {
-		all = isMultiple(&sizes[i].Sum)
-	}
-	return all
+func isMultiple(sum *billing.Sum, factor int64) bool {
+	n, fits := sum.Int64()
+	return fits && n%factor == 0
 }
 
 func (e *PageEncoder) addAmounts(sizes, meters []lines.Named, factor int64) {
 	for i := range sizes {
-		e.addNumber(2 * e.names.indexOf(sizes[i].Name, Escape))
+		e.digits.add(betweenNumbers[0], uint64(2*e.names.indexOf(sizes[i].Name, Escape)))
 		e.addSum(&sizes[i].Sum, factor)
 	}
 	for i := range meters {
-		e.addNumber(2*e.names.indexOf(meters[i].Name, Escape) + 1)
+		e.digits.add(betweenNumbers[0], uint64(2*e.names.indexOf(meters[i].Name, Escape)+1))
 		e.addSum(&meters[i].Sum, 1)
 	}
-}
-
-// addNumber takes one that is not negative.
-func (e *PageEncoder) addNumber(n int64) {
-	if n < 10 {
-		e.digits = append(e.digits, betweenNumbers[0], '0'+byte(n))
-		return
-	}
-	e.digits = strconv.AppendUint(append(e.digits, betweenNumbers...), uint64(n), 10)
 }
 
 // addSum adds a sum over a factor that divides it.
@@ -181,19 +159,14 @@ func (e *PageEncoder) addSum(sum *billing.Sum, factor int64) {
 	if factor > 1 {
 		n /= factor
 	}
-	if fits && n >= 0 {
-		e.addNumber(n)
-		return
-	}
-	e.digits = append(e.digits, betweenNumbers...)
-	first := len(e.digits)
-	if fits {
-		e.digits = strconv.AppendInt(e.digits, n, 10)
-	} else {
-		e.digits = sum.AppendDecimal(e.digits)
-	}
-	if e.digits[first] == '-' {
-		e.digits[first] = minus[0]
+	switch {
+	case !fits:
+		e.digits.addText(betweenNumbers + strings.Replace(string(sum.AppendDecimal(nil)), "-", minus, 1))
+	case n >= 0:
+		e.digits.add(betweenNumbers[0], uint64(n))
+	default:
+		e.digits.addText(betweenNumbers)
+		e.digits.add(minus[0], -uint64(n))
 	}
 }
 
@@ -203,13 +176,7 @@ func (e *PageEncoder) End(dst []byte) []byte {
 	dst = appendList(append(dst, pageVersion, 0, 0, 0, 0, '['), e.tenants)
 	dst = append(strconv.AppendInt(e.names.end(e.dimensions.end(dst)), e.Unit, 10), ']')
 	binary.BigEndian.PutUint32(dst[first+1:], uint32(len(dst)-first-pageHeader))
-	if len(e.digits)%2 == 1 {
-		e.digits = append(e.digits, filling...)
-	}
-	dst, err := hex.AppendDecode(dst, e.digits)
-	if err != nil {
-		panic(err)
-	}
-	e.tenants, e.digits, e.count = e.tenants[:0], e.digits[:0], 0
+	dst = e.digits.end(dst)
+	e.tenants, e.count = e.tenants[:0], 0
 	return binary.BigEndian.AppendUint32(dst, crc.Of(dst[first:]))
 }

@@ -79,7 +79,12 @@ func (e *PieceEncoder) indexOf(known map[string]*word, text string, stored func(
 	return w.index
 }
 
-func storedDimensions(dimensions string) string { return jsonEscaper.Replace(cmp.Or(dimensions, "{}")) }
+func storedDimensions(dimensions string) string {
+	if strings.IndexByte(dimensions, '\\') < 0 {
+		return cmp.Or(dimensions, "{}")
+	}
+	return jsonEscaper.Replace(dimensions)
+}
 
 func storedName(name string) string { return string(appendQuoted(nil, Escape(name))) }
 

@@ -98,6 +98,20 @@ func BeginLine(sheet []byte) []byte {
 func EndSheet(sheet []byte) string { return string(append(sheet, ']')) }
 
 func appendQuoted[T string | []byte](dst []byte, text T) []byte {
+	first, plain := len(dst), 0
+	dst = append(dst, '"')
+	for i := range len(text) {
+		if c := text[i]; c-' ' >= 0x7f-' ' {
+			return appendAnyQuoted(dst[:first], text)
+		} else if c == '"' || c == '\\' {
+			dst, plain = append(append(dst, text[plain:i]...), '\\'), i
+		}
+	}
+	return append(append(dst, text[plain:]...), '"')
+}
+
+// appendAnyQuoted is appendQuoted for a text that is not all printable ASCII.
+func appendAnyQuoted[T string | []byte](dst []byte, text T) []byte {
 	dst, err := jsontext.AppendQuote(dst, text)
 	if err != nil {
 		panic(err) // an event's strings are UTF-8

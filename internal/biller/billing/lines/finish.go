@@ -1,10 +1,11 @@
 package lines
 
 import (
-	"strings"
+	"unique"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 )
 
@@ -23,13 +24,14 @@ type Rows interface {
 type Closing struct {
 	ledger *Ledger
 	shelf  *shelf // of the Lists
+	words  *words // likewise
 }
 
 // Close begins to close the window. Once every stripe is finished and emptied, the Ledger is ready for the next.
 func (l *Ledger) Close() Closing {
 	l.shelf = l.room.newShelf(0)
 	l.dictionary.Store(l.room.newDictionary())
-	return Closing{l, l.room.newShelf(l.room.MaxBytes)}
+	return Closing{l, l.room.newShelf(l.room.MaxBytes), new(words)}
 }
 
 // Bytes is the length of the Lists that have been finished, in memory or in a file.
@@ -48,9 +50,8 @@ func (c Closing) Finish(number int, rows Rows) error {
 	if err != nil {
 		return err
 	}
-	const wordsRoom = 32 << 10
-	f := finisher{rows: rows, names: map[string]string{}}
-	f.run = &run{shelf: c.shelf, parts: map[place][]place{}, numbers: map[string]uint64{}, wordsRoom: wordsRoom}
+	f := finisher{rows: rows}
+	f.run = &run{shelf: c.shelf, parts: map[place][]place{}, words: c.words, numbers: new(ident.Recent[uint64])}
 	if err := merged.each(f.take); err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (c Closing) Empty(number int) {
 type finisher struct {
 	rows  Rows
 	run   *run
-	names map[string]string // copies, so that a row keeps no chunk in memory
+	names ident.Recent[string] // copies, so that a row keeps no chunk in memory
 	slab  memory.Slab[Named]
 
 	account Account
@@ -96,7 +97,7 @@ func (f *finisher) take(e *entry) error {
 		f.plain.add(&e.Line)
 		return nil
 	case wholeAdjustment:
-		if e.Time != (Time{}) {
+		if !e.Time.isZero() {
 			f.rows.Adjust(e.Account, &e.Time)
 		}
 		return nil
@@ -132,8 +133,8 @@ func (f *finisher) endAccount() (err error) {
 	sizes, meters := f.keep(withoutZeros(f.sum.Sizes)), f.keep(f.sum.Meters)
 	if f.list.count > 0 {
 		f.plain.Time = f.rows.Time(f.account)
-		for i, sum := range withDimensions {
-			f.plain.Time[i].Add(sum.Times(-1))
+		for i := range withDimensions {
+			f.plain.Time[i].AddTimes(&withDimensions[i], -1)
 		}
 		err = f.write(&f.plain)
 	}
@@ -153,12 +154,11 @@ func (f *finisher) keep(sums []Named) []Named {
 	}
 	sums = append(f.slab.Take(len(sums))[:0], sums...)
 	for i := range sums {
-		name, known := f.names[sums[i].Name]
+		name, known := f.names.Find(sums[i].Name)
 		if !known {
-			name = strings.Clone(sums[i].Name)
-			f.names[name] = name
+			*name = unique.Make(sums[i].Name).Value()
 		}
-		sums[i].Name = name
+		sums[i].Name = *name
 	}
 	return sums
 }

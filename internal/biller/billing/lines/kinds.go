@@ -32,15 +32,15 @@ const (
 func (k *kind) addTo(l *Line, sums *Time) {
 	switch k.unit {
 	case meterUnit:
-		l.Meters = append(l.Meters, Named{k.name, sums[0]})
+		sumOf(&l.Meters, k.name).AddFrom(&sums[0])
 	case sizeUnit:
-		l.Sizes = append(l.Sizes, Named{k.name, sums[0]})
+		sumOf(&l.Sizes, k.name).AddFrom(&sums[0])
 	case timeUnit:
 		for i := range l.Time {
-			l.Time[i].Add(sums[i])
+			l.Time[i].AddFrom(&sums[i])
 		}
 		for name, amount := range sets.Sizes(k.name).All {
-			l.Sizes = append(l.Sizes, Named{name, sums[0].Times(amount)})
+			sumOf(&l.Sizes, name).AddTimes(&sums[0], amount)
 		}
 	}
 }

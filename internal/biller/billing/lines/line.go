@@ -35,6 +35,8 @@ func (a Account) compare(b Account) int {
 // Time is microseconds, and then the same times vcpu_milli and times memory_mib.
 type Time [3]wide.Sum
 
+func (t *Time) isZero() bool { return t[0].IsZero() && t[1].IsZero() && t[2].IsZero() }
+
 // Named is the sum of a meter, or the microseconds times a further size.
 type Named struct {
 	Name string
@@ -51,14 +53,36 @@ type Line struct {
 // add adds another line's amounts. The names are then in no order, until join.
 func (l *Line) add(more *Line) {
 	for i := range l.Time {
-		l.Time[i].Add(more.Time[i])
+		l.Time[i].AddFrom(&more.Time[i])
 	}
-	l.Sizes = append(l.Sizes, more.Sizes...)
-	l.Meters = append(l.Meters, more.Meters...)
+	for i := range more.Sizes {
+		sumOf(&l.Sizes, more.Sizes[i].Name).AddFrom(&more.Sizes[i].Sum)
+	}
+	for i := range more.Meters {
+		sumOf(&l.Meters, more.Meters[i].Name).AddFrom(&more.Meters[i].Sum)
+	}
+}
+
+// sumOf returns a sum for a name: one of the first few if it is among those, or else a new one.
+func sumOf(sums *[]Named, name string) *wide.Sum {
+	const few = 4
+	for i := range min(len(*sums), few) {
+		if (*sums)[i].Name == name {
+			return &(*sums)[i].Sum
+		}
+	}
+	*sums = append(*sums, Named{})
+	added := &(*sums)[len(*sums)-1]
+	added.Name = name
+	return &added.Sum
 }
 
 // join puts the line's names in order, and adds up the sums of each.
-func (l *Line) join() { l.Sizes, l.Meters = joined(l.Sizes), joined(l.Meters) }
+func (l *Line) join() {
+	if len(l.Sizes) > 1 || len(l.Meters) > 1 {
+		l.Sizes, l.Meters = joined(l.Sizes), joined(l.Meters)
+	}
+}
 
 // reset leaves the line with no amounts, and keeps its memory.
 func (l *Line) reset(dimensions sets.Dimensions) {
@@ -68,11 +92,16 @@ func (l *Line) reset(dimensions sets.Dimensions) {
 // trim drops the named sums that are 0, and reports whether the line has any amount.
 func (l *Line) trim() bool {
 	l.Sizes, l.Meters = withoutZeros(l.Sizes), withoutZeros(l.Meters)
-	return l.Time != Time{} || len(l.Sizes)+len(l.Meters) > 0
+	return !l.Time.isZero() || len(l.Sizes)+len(l.Meters) > 0
 }
 
 func withoutZeros(sums []Named) []Named {
-	return slices.DeleteFunc(sums, func(n Named) bool { return n.Sum == wide.Sum{} })
+	for i := range sums {
+		if sums[i].Sum.IsZero() {
+			return slices.DeleteFunc(sums, func(n Named) bool { return n.Sum.IsZero() })
+		}
+	}
+	return sums
 }
 
 func joined(sums []Named) []Named {
@@ -102,8 +131,8 @@ func joined(sums []Named) []Named {
 //	named  count | count × (name text | sum)
 func (l *Line) Append(dst []byte) []byte {
 	dst = varint.AppendSized(dst, l.Dimensions)
-	for _, sum := range l.Time {
-		dst = sum.Append(dst)
+	for i := range l.Time {
+		dst = l.Time[i].Append(dst)
 	}
 	return AppendNamed(AppendNamed(dst, l.Sizes), l.Meters)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"runtime"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -121,12 +123,12 @@ func (s *shelf) get(c *chunk) ([]byte, error) {
 }
 
 // run is entries. It is written once, and then only read. A window's lines take hundreds of megabytes, so its form is
-// shorter than that of Line.append. Numbers are varints.
+// shorter than that of Line.Append. Numbers are varints.
 //
 //	entry  tenant | window − the first entry's | dimensions word | 3 × sum | named, for the sizes | named, for the meters
 //	named  count | count × (name word | sum)
-//	word   one more than its place in words, or else 0 | length | bytes
-//	sum    twice a small sum that is not negative, or else 1 | what wide.Sum.Append gives
+//	word   one more than its number in words, or else 0 | length | bytes
+//	sum    little-endian: its length − 1 (3 bits) | 0 (1 bit) | the sum in zigzag form; or else the byte 8 | what wide.Sum.Append gives
 type run struct {
 	shelf   *shelf
 	chunks  []chunk
@@ -134,12 +136,31 @@ type run struct {
 	tenants tenantRange // of last
 	window  event.Time  // of the first entry
 
-	words     []string
-	numbers   map[string]uint64 // of the words, until it is finished
-	wordsRoom int               // how many more bytes of words it may keep
+	words   *words                // nil if every word is written out
+	numbers *ident.Recent[uint64] // of those, until it is finished
 	// parts has, by the place of each List with more than one part, where its later parts begin.
 	parts  map[place][]place
 	origin *run // if it is an excerpt of that
+}
+
+// words numbers the first sets of dimensions and names that the runs of one window's Lists have. It is safe for concurrent use.
+type words struct {
+	ident.Table[string]
+	bytes atomic.Int64
+}
+
+// number returns one more than a word's number, or else 0.
+func (w *words) number(word string) uint64 {
+	const room, overhead = 256 << 10, 64
+	number, known := w.Find(word)
+	if !known && w.bytes.Load()+int64(len(word))+overhead > room {
+		return 0
+	}
+	if !known {
+		w.bytes.Add(int64(len(word)) + overhead)
+		number = w.Number(word, strings.Clone)
+	}
+	return uint64(number) + 1
 }
 
 // place is where an entry begins in a run.
@@ -167,39 +188,50 @@ func (r *run) add(a Account, l *Line) error {
 }
 
 func (r *run) appendWord(dst []byte, word string) []byte {
-	const overhead = 64
-	number := r.numbers[word]
-	if number == 0 && len(word)+overhead > r.wordsRoom {
-		return varint.AppendSized(append(dst, 0), word)
+	if r.words != nil {
+		number, known := r.numbers.Find(word)
+		if !known {
+			*number = r.words.number(word)
+		}
+		if *number != 0 {
+			return binary.AppendUvarint(dst, *number)
+		}
 	}
-	if number == 0 {
-		word = strings.Clone(word)
-		r.words, r.wordsRoom = append(r.words, word), r.wordsRoom-len(word)-overhead
-		number = uint64(len(r.words))
-		r.numbers[word] = number
-	}
-	return binary.AppendUvarint(dst, number)
+	return varint.AppendSized(append(dst, 0), word)
 }
 
 func (r *run) readWord(in *varint.Reader) string {
 	if number := in.Uint(); number != 0 {
-		return r.words[number-1]
+		return r.words.Value(uint32(number - 1))
 	}
 	return ident.Borrow(in.Sized())
 }
 
+// longSum begins a sum that does not fit in 60 bits.
+const longSum = 8
+
+// appendSum has no branch on the length of a short sum, and neither has readSum. Those of a varint would mostly be guessed wrongly.
 func appendSum(dst []byte, sum *wide.Sum) []byte {
-	if sum[0]>>63|sum[1]|sum[2] == 0 {
-		return binary.AppendUvarint(dst, 2*sum[0])
+	n, fits := sum.Int64()
+	zigzag := uint64(n<<1 ^ n>>63)
+	if !fits || zigzag>>60 != 0 {
+		return sum.Append(append(dst, longSum))
 	}
-	return sum.Append(append(dst, 1))
+	more := (bits.Len64(zigzag) + 3) / 8
+	return binary.LittleEndian.AppendUint64(dst, zigzag<<4|uint64(more))[:len(dst)+1+more]
 }
 
-func readSum(in *varint.Reader) wide.Sum {
-	if twice := in.Uint(); twice != 1 {
-		return wide.Sum{twice / 2}
+func readSum(sum *wide.Sum, in *varint.Reader) {
+	word := in.Peek()
+	if word&longSum != 0 {
+		in.Skip(1)
+		*sum = wide.Read(in)
+		return
 	}
-	return wide.Read(in)
+	more := word & 7
+	zigzag := word & (^uint64(0) >> (56 - 8*more)) >> 4
+	in.Skip(1 + int(more))
+	sum.SetInt(int64(zigzag>>1) ^ -int64(zigzag&1))
 }
 
 func (r *run) appendNamed(dst []byte, sums []Named) []byte {
@@ -210,11 +242,18 @@ func (r *run) appendNamed(dst []byte, sums []Named) []byte {
 	return dst
 }
 
-func (r *run) readNamed(dst []Named, in *varint.Reader) []Named {
-	for range in.Uint() {
-		dst = append(dst, Named{r.readWord(in), readSum(in)})
+// readNamed replaces some sums.
+func (r *run) readNamed(sums *[]Named, in *varint.Reader) {
+	count := int(in.Uint())
+	if count > cap(*sums) {
+		*sums = make([]Named, 2*count)
 	}
-	return dst
+	*sums = (*sums)[:count]
+	for i := range *sums {
+		named := &(*sums)[i]
+		named.Name = r.readWord(in)
+		readSum(&named.Sum, in)
+	}
 }
 
 func (r *run) endChunk() error {
@@ -266,10 +305,10 @@ func (c *cursor) next(e *entry) (ok bool, err error) {
 	e.Window = c.run.window + event.Time(r.Int())
 	e.Dimensions = sets.Dimensions(c.run.readWord(&r))
 	for i := range e.Time {
-		e.Time[i] = readSum(&r)
+		readSum(&e.Time[i], &r)
 	}
-	e.Sizes = c.run.readNamed(e.Sizes[:0], &r)
-	e.Meters = c.run.readNamed(e.Meters[:0], &r)
+	c.run.readNamed(&e.Sizes, &r)
+	c.run.readNamed(&e.Meters, &r)
 	c.offset = int32(len(c.data) - r.Len())
 	return true, nil
 }
@@ -288,6 +327,15 @@ func (l List) Hash() uint64 { return l.hash }
 
 // Len is the number of lines.
 func (l List) Len() int { return l.count }
+
+// Warm fetches the first line, if that is in memory.
+func (l List) Warm() {
+	if l.count > 0 {
+		if data := l.run.chunks[l.first.chunk].data; data != nil {
+			warm.Start(data[l.first.offset:])
+		}
+	}
+}
 
 // PerPart is how many lines make a part of a List.
 const PerPart = 1000

@@ -131,8 +131,8 @@ func (t *table) fillSlots() {
 
 // read gives all that has been added to a cell.
 func (t *table) read(c *cell, sums *Time) {
-	for i, small := range c.sums {
-		sums[i] = wide.OfInt(small)
+	for i := range c.sums {
+		sums[i].SetInt(c.sums[i])
 	}
 	if t.large != nil {
 		for i, large := range t.large[c.key] {

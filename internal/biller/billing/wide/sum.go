@@ -16,18 +16,23 @@ import (
 type Sum [3]uint64
 
 // Add adds v to the sum.
-func (s *Sum) Add(v Sum) {
+func (s *Sum) Add(v Sum) { s.add(v[0], v[1], v[2]) }
+
+// AddFrom is Add, with no copy of v.
+func (s *Sum) AddFrom(v *Sum) { s.add(v[0], v[1], v[2]) }
+
+func (s *Sum) add(low, middle, high uint64) {
 	var carry uint64
-	s[0], carry = bits.Add64(s[0], v[0], 0)
-	s[1], carry = bits.Add64(s[1], v[1], carry)
-	s[2] += v[2] + carry
+	s[0], carry = bits.Add64(s[0], low, 0)
+	s[1], carry = bits.Add64(s[1], middle, carry)
+	s[2] += high + carry
 }
 
 // AddProduct adds a × b to the sum.
 func (s *Sum) AddProduct(a, b int64) {
 	high, low := bits.Mul64(uint64(a), uint64(b))
 	high -= uint64(b)&uint64(a>>63) + uint64(a)&uint64(b>>63)
-	s.Add(Sum{low, high, uint64(int64(high) >> 63)})
+	s.add(low, high, uint64(int64(high)>>63))
 }
 
 func (s *Sum) small() bool {
@@ -37,6 +42,12 @@ func (s *Sum) small() bool {
 
 // OfInt returns n as a Sum.
 func OfInt(n int64) Sum { return Sum{uint64(n), uint64(n >> 63), uint64(n >> 63)} }
+
+// SetInt makes the sum n. Go keeps no array in registers, so this is much faster than assigning OfInt.
+func (s *Sum) SetInt(n int64) { s[0], s[1], s[2] = uint64(n), uint64(n>>63), uint64(n>>63) }
+
+// IsZero reports whether the sum is 0.
+func (s *Sum) IsZero() bool { return s[0]|s[1]|s[2] == 0 }
 
 // Int64 returns the sum's value if it fits, and otherwise 0.
 func (s *Sum) Int64() (n int64, fits bool) {
@@ -48,11 +59,17 @@ func (s *Sum) Int64() (n int64, fits bool) {
 
 // Times returns the product of the sum and n.
 func (s Sum) Times(n int64) (product Sum) {
-	if !s.small() {
-		return Of(new(big.Int).Mul(s.Big(), big.NewInt(n)))
-	}
-	product.AddProduct(int64(s[0]), n)
+	product.AddTimes(&s, n)
 	return product
+}
+
+// AddTimes adds v × n to the sum.
+func (s *Sum) AddTimes(v *Sum, n int64) {
+	if v.small() {
+		s.AddProduct(int64(v[0]), n)
+	} else {
+		s.Add(Of(new(big.Int).Mul(v.Big(), big.NewInt(n))))
+	}
 }
 
 // Big returns the sum's value.
@@ -80,7 +97,16 @@ func (s Sum) AppendDecimal(dst []byte) []byte {
 }
 
 // Append encodes a sum as three signed varints.
-func (s Sum) Append(dst []byte) []byte {
+// It may overwrite a few bytes of dst's spare capacity.
+func (s *Sum) Append(dst []byte) []byte {
+	if s[0]>>41|s[1]|s[2] == 0 { // the usual sum, with no branch on its length
+		v := s[0] << 1
+		more := (bits.Len64(v|1) - 1) * 37 >> 8 // over 7
+		v = v&0xfffffff | v>>28<<32
+		v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
+		v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1
+		return binary.LittleEndian.AppendUint64(dst, v|0x8080808080&(1<<(8*more&63)-1))[:len(dst)+more+3]
+	}
 	dst = binary.AppendVarint(dst, int64(s[0]))
 	if s[1]|s[2] == 0 {
 		return append(dst, 0, 0)

@@ -98,7 +98,7 @@ var bugs = []bug{
 	{"lines: a cut divides folded events", "biller/core/intake.go", "in.CutIfDue(in.now,", "in.CutIfDue(in.Low(),"},
 	{"lines: spilled lines are forgotten", "biller/billing/lines/ledger.go", "s.runs = append(s.runs, spilled)", ""},
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(c.key, i, wide.OfInt(more))", ""},
-	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
+	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "withDimensions[i], -1)", "withDimensions[i], 0)"},
 
 	// Closing at the cutoff. Each is caught by comparing the biller with the naive rules.
 	{"due: a late event loses an earlier place", "biller/billing/fold/fold.go", "if len(moves) > 0 {", "if len(moves) > 0 && len(batch.Delays) == 0 {"},
@@ -128,7 +128,7 @@ var bugs = []bug{
 	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
 	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
 	{"pages: a size is stored whole, and read with its factor", "biller/billdb/billtext/page_encode.go", "e.addSum(&sizes[i].Sum, factor)", "e.addSum(&sizes[i].Sum, 1)"},
-	{"pages: two parts of a row share a page", "biller/billdb/stage_pages.go", "part); count > LinesPerPart", "part); count > 2*LinesPerPart"},
+	{"pages: two parts of a row share a page", "biller/billdb/stage_pages.go", "+= count; count > LinesPerPart", "+= count; count > 2*LinesPerPart"},
 	{"abridged: a link leads out of its leg", "biller/billing/fold/abridge.go", "link != 0 && event.Seq(link) < seq-p.barrier", "link != 0"},
 	{"abridged: a renew repeats the terms of a stop", "biller/billing/fold/track.go", "!justRenews || !t.running()", "!justRenews"},
 	{"abridged: a renew with only meters is a plain one", "biller/billing/fold/abridge.go", " && w.shapes[ref].marks == 0", ""},
