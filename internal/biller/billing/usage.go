@@ -3,7 +3,6 @@ package billing
 import (
 	"encoding/binary"
 	"math/big"
-	"runtime"
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -76,7 +75,6 @@ type Line struct {
 func WarmLines(rows []*Line) {
 	for _, row := range rows {
 		warm.Slice(unsafe.Slice(row, 1))
-		runtime.KeepAlive(row.Lines.Hash() + 1)
 	}
 	for _, row := range rows {
 		warm.Name(row.Tenant)
@@ -117,7 +115,7 @@ type Bill struct {
 
 // Weight is the number of the bill's rows, plus about that of its lines and adjustments. Long lines count for more.
 func (b *Bill) Weight() int {
-	const lineBytes = 35
+	const lineBytes = 30
 	return len(b.Lines) + int(b.listBytes/lineBytes)
 }
 

@@ -46,13 +46,26 @@ func (c Closing) Finish(number int, rows Rows) error {
 	if cap(s.cells)+len(s.runs) == 0 {
 		return nil
 	}
-	merged, err := merge(append(s.runSources(), s.drain()))
+	all := []sorted{s.sorted()}
+	for _, r := range s.runs {
+		all = append(all, r)
+	}
+	long, err := findCuts(all)
 	if err != nil {
 		return err
 	}
-	f := finisher{rows: rows}
-	f.run = &run{shelf: c.shelf, parts: map[place][]place{}, words: c.words, numbers: new(ident.Recent[uint64])}
-	if err := merged.each(f.take); err != nil {
+	f := c.newFinisher(rows)
+	var done *entry
+	for _, cuts := range long {
+		if err := f.takeBetween(all, done, cuts[0]); err != nil {
+			return err
+		}
+		if err := f.takeSections(all, cuts); err != nil {
+			return err
+		}
+		done = cuts[len(cuts)-1]
+	}
+	if err := f.takeBetween(all, done, nil); err != nil {
 		return err
 	}
 	if err := f.endAccount(); err != nil {
@@ -72,10 +85,11 @@ func (c Closing) Empty(number int) {
 
 // finisher goes through one stripe's entries in order.
 type finisher struct {
-	rows  Rows
-	run   *run
-	names ident.Recent[string] // copies, so that a row keeps no chunk in memory
-	slab  memory.Slab[Named]
+	closing Closing
+	rows    Rows // nil for a section; see split.go
+	run     *run
+	names   ident.Recent[string] // copies, so that a row keeps no chunk in memory
+	slab    memory.Slab[Named]
 
 	account Account
 	list    List
@@ -85,12 +99,37 @@ type finisher struct {
 	joined  int    // how many names sum had after it was last joined
 }
 
-func (f *finisher) take(e *entry) error {
-	if e.Account != f.account {
-		if err := f.endAccount(); err != nil {
+func (c Closing) newFinisher(rows Rows) *finisher {
+	return &finisher{closing: c, rows: rows, run: &run{shelf: c.shelf, parts: map[place][]place{}, words: c.words, numbers: new(ident.Recent[uint64])}}
+}
+
+// takeBetween takes the entries from one up to another. Nil stands for either end.
+func (f *finisher) takeBetween(all []sorted, first, end *entry) (err error) {
+	sources := make([]source, len(all))
+	for i := range all {
+		if sources[i], err = between(all[i], first, end); err != nil {
 			return err
 		}
-		f.account = e.Account
+	}
+	merged, err := merge(sources)
+	if err != nil {
+		return err
+	}
+	return merged.each(f.take)
+}
+
+// turnTo ends the present account, if it is another.
+func (f *finisher) turnTo(a Account) (err error) {
+	if a != f.account {
+		err = f.endAccount()
+		f.account = a
+	}
+	return err
+}
+
+func (f *finisher) take(e *entry) error {
+	if err := f.turnTo(e.Account); err != nil {
+		return err
 	}
 	switch e.Dimensions {
 	case "":
@@ -102,12 +141,16 @@ func (f *finisher) take(e *entry) error {
 		}
 		return nil
 	}
-	f.sum.add(&e.Line)
+	f.addToSum(&e.Line)
+	return f.write(&e.Line)
+}
+
+func (f *finisher) addToSum(l *Line) {
+	f.sum.add(l)
 	if len(f.sum.Sizes)+len(f.sum.Meters) > 2*f.joined+8 {
 		f.sum.join()
 		f.joined = len(f.sum.Sizes) + len(f.sum.Meters)
 	}
-	return f.write(&e.Line)
 }
 
 // write adds a line to the account's List, unless it has no amount.
@@ -123,7 +166,7 @@ func (f *finisher) write(l *Line) error {
 	f.list.count++
 	f.hashed = l.Append(f.hashed[:0])
 	f.list.hash += xxh3.Hash(f.hashed)
-	return f.run.add(f.account, l)
+	return f.run.addLine(l)
 }
 
 func (f *finisher) endAccount() (err error) {

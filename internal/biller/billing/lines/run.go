@@ -125,7 +125,8 @@ func (s *shelf) get(c *chunk) ([]byte, error) {
 // run is entries. It is written once, and then only read. A window's lines take hundreds of megabytes, so its form is
 // shorter than that of Line.Append. Numbers are varints.
 //
-//	entry  tenant | window − the first entry's | dimensions word | 3 × sum | named, for the sizes | named, for the meters
+//	entry  tenant | window − the first entry's | line; a run of Lists has only the lines
+//	line   dimensions word | 3 × sum | named, for the sizes | named, for the meters
 //	named  count | count × (name word | sum)
 //	word   one more than its number in words, or else 0 | length | bytes
 //	sum    little-endian: its length − 1 (3 bits) | 0 (1 bit) | the sum in zigzag form; or else the byte 8 | what wide.Sum.Append gives
@@ -136,7 +137,7 @@ type run struct {
 	tenants tenantRange // of last
 	window  event.Time  // of the first entry
 
-	words   *words                // nil if every word is written out
+	words   *words                // only a run of Lists has them
 	numbers *ident.Recent[uint64] // of those, until it is finished
 	// parts has, by the place of each List with more than one part, where its later parts begin.
 	parts  map[place][]place
@@ -175,8 +176,13 @@ func (r *run) add(a Account, l *Line) error {
 	if len(r.last)+len(r.chunks) == 0 {
 		r.window = a.Window
 	}
-	dst := binary.AppendVarint(binary.AppendUvarint(r.last, uint64(a.Tenant)), int64(a.Window-r.window))
-	dst = r.appendWord(dst, string(l.Dimensions))
+	r.last = binary.AppendVarint(binary.AppendUvarint(r.last, uint64(a.Tenant)), int64(a.Window-r.window))
+	return r.addLine(l)
+}
+
+// addLine is add for a run of Lists.
+func (r *run) addLine(l *Line) error {
+	dst := r.appendWord(r.last, string(l.Dimensions))
 	for i := range l.Time {
 		dst = appendSum(dst, &l.Time[i])
 	}
@@ -287,11 +293,16 @@ func (c *cursor) seek(to place) {
 	c.place = to
 }
 
-// next reads an entry, or reports false at the end. The entry's strings stay valid.
-func (c *cursor) next(e *entry) (ok bool, err error) {
+// leaveEnd moves from the end of a chunk to the next one.
+func (c *cursor) leaveEnd() {
 	if c.data != nil && int(c.offset) == len(c.data) {
 		c.seek(place{chunk: c.chunk + 1})
 	}
+}
+
+// next reads an entry, or reports false at the end. The entry's strings stay valid.
+func (c *cursor) next(e *entry) (ok bool, err error) {
+	c.leaveEnd()
 	if int(c.chunk) == len(c.run.chunks) {
 		return false, nil
 	}
@@ -301,8 +312,10 @@ func (c *cursor) next(e *entry) (ok bool, err error) {
 		}
 	}
 	r := varint.NewReader(c.data[c.offset:])
-	e.Tenant = uint32(r.Uint())
-	e.Window = c.run.window + event.Time(r.Int())
+	if c.run.words == nil {
+		e.Tenant = uint32(r.Uint())
+		e.Window = c.run.window + event.Time(r.Int())
+	}
 	e.Dimensions = sets.Dimensions(c.run.readWord(&r))
 	for i := range e.Time {
 		readSum(&e.Time[i], &r)

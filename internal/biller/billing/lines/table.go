@@ -158,34 +158,4 @@ func (t *table) empty() {
 }
 
 // drain returns a source of the table's entries. Nothing can be added to the table meanwhile.
-func (t *table) drain() source {
-	if len(t.cells) == 0 {
-		return func(*entry) (bool, error) { return false, nil }
-	}
-	kinds, ranks := t.dictionary.ranked()
-	order, next, warmed := t.inOrder(ranks), 0, 0
-	return func(e *entry) (bool, error) {
-		if next == len(order) {
-			return false, nil
-		}
-		if next >= warmed {
-			for warmed = next; warmed < min(next+warm.Together, len(order)); warmed++ {
-				runtime.KeepAlive(t.cells[order[warmed]].tenant + 1)
-			}
-		}
-		first := &t.cells[order[next]]
-		e.Account = Account{kinds[first.kind].window, first.tenant}
-		e.reset(kinds[first.kind].dimensions)
-		var sums Time
-		for ; next < len(order); next++ {
-			c := &t.cells[order[next]]
-			if c.tenant != first.tenant || !ranks.shareLine(c.kind, first.kind) {
-				break
-			}
-			t.read(c, &sums)
-			kinds[c.kind].addTo(&e.Line, &sums)
-		}
-		e.join()
-		return true, nil
-	}
-}
+func (t *table) drain() source { return t.sorted().from(0) }

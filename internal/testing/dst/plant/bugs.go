@@ -96,6 +96,8 @@ var bugs = []bug{
 	{"lines: meters of two windows share a kind", "biller/billing/fold/meters.go", " || form.window != window", ""},
 	{"lines: a restart forgets the cut that it begins at", "biller/billing/fold/fold.go", "cuts: []event.Time{from}, ", ""},
 	{"lines: a cut divides folded events", "biller/core/intake.go", "in.CutIfDue(in.now,", "in.CutIfDue(in.Low(),"},
+	{"lines: two sections share a line", "biller/billing/lines/sorted.go", "e.compare(end) < 0", "e.compare(end) <= 0"},
+	{"lines: a section's parts are counted from its own start", "biller/billing/lines/split.go", "line%PerPart == 0", "(line-before)%PerPart == 0"},
 	{"lines: spilled lines are forgotten", "biller/billing/lines/ledger.go", "s.runs = append(s.runs, spilled)", ""},
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(c.key, i, wide.OfInt(more))", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "withDimensions[i], -1)", "withDimensions[i], 0)"},
@@ -470,6 +472,8 @@ var byHand = map[string]test{
 
 	"transcript: a save drops what later events link to":           {"biller/transcript", "TestASavedBookKeepsOnlyTheFilesOfItsWindow"},
 	"transcript: a standby goes on from a leader that began later": {"biller/transcript", "TestAStandbyDoesNotGoOnFromALeaderThatBeganLaterInTheWindow"},
+	"lines: two sections share a line":                             {"biller/billing/lines", "TestALongListIsFinishedInSections"},
+	"lines: a section's parts are counted from its own start":      {"biller/billing/lines", "TestALongListIsFinishedInSections"},
 	"pages: a successor inherits more than was read":               {"biller", "TestASuccessorGoesOnWithTheTranscriptOfAKilledLeader"},
 	"pages: a size is stored whole, and read with its factor":      {"biller/billdb", "TestPagesGiveWhatJSONGives"},
 	"pages: two parts of a row share a page":                       {"biller/billdb", "TestPagesGiveWhatJSONGives"},
