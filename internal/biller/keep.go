@@ -52,7 +52,7 @@ func (u *unkept) add(window *core.Window) {
 }
 
 // hasRoom reports whether one more window fits in their commit.
-func (u *unkept) hasRoom() bool { return u.windows < windowsPerCommit && u.lines < linesPerCommit }
+func (u *unkept) hasRoom(lines int) bool { return u.windows < windowsPerCommit && u.lines < lines }
 
 // commitWindow gives the writer a whole window, and what keeps its events.
 func (c *closing) commitWindow(ctx context.Context, window *core.Window) error {
@@ -120,7 +120,7 @@ func (c *closing) planSave() {
 // nextMayShare reports whether the next window is ready to be billed, and can share a commit with those that wait.
 func (c *closing) nextMayShare() bool {
 	book := c.closer.Book()
-	return event.Time(c.queuedThrough.Load()) > book.AsOf && !c.hasPart.Load() && c.unkept.hasRoom() &&
+	return event.Time(c.queuedThrough.Load()) > book.AsOf && !c.hasPart.Load() && c.unkept.hasRoom(c.linesPerCommit()) &&
 		book.AsOf > book.FormerUntil // the corrections of an upgrade read the committed rows
 }
 
@@ -134,7 +134,7 @@ func (c *closing) commitEarly(part *core.Window) error {
 		c.unkeptParts.add(part)
 	}
 	moreAreDue := part.Level == event.Unset
-	if err := c.writer.commit(part, nil); err != nil || !waits || moreAreDue && c.unkeptParts.hasRoom() {
+	if err := c.writer.commit(part, nil); err != nil || !waits || moreAreDue && c.unkeptParts.hasRoom(c.linesPerCommit()) {
 		return err
 	}
 	return c.checkpoint()

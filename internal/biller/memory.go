@@ -50,6 +50,10 @@ func (b *biller) maxDormant() int {
 // stagedBytes gives a thirty-second to the pages that wait for the database.
 func (b *biller) stagedBytes() int { return int(b.Memory / 32) }
 
+// linesPerCommit is the Weight at which windows stop sharing a commit. Two commits may wait, which take about a twentieth.
+// In a backlog each commit needs a save, so fewer make it much shorter.
+func (b *biller) linesPerCommit() int { return max(int(b.Memory>>13), 100_000) }
+
 // trailBytes is the scratch space for the places of recent events. Half of 8 GiB holds those of a billion.
 func (b *biller) trailBytes() int64 {
 	if b.noTrails {

@@ -9,10 +9,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
-// namesAhead is a request for a window's names that runs while the window's last slice is being billed.
+// namesAhead is the requests for a window's names and for the cells' clocks, which run while the window's last slice is being billed.
 type namesAhead struct {
 	start  event.Time
 	wait   func() ([]billdb.Named, error)
+	clocks func() cellClocks
 	cancel context.CancelFunc
 }
 
@@ -21,7 +22,9 @@ func (w *writer) askAhead(outline *core.Window) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	ahead := &namesAhead{start: outline.Start, cancel: cancel}
 	ahead.wait = sync.OnceValues(func() ([]billdb.Named, error) { return w.askCells(ctx, []*core.Window{outline}, nil) })
+	ahead.clocks = sync.OnceValue(func() cellClocks { return w.askClocks(ctx) })
 	go func() { _, _ = ahead.wait() }() // later calls get the same results
+	go ahead.clocks()
 	w.ahead.Swap(ahead).end()
 }
 
@@ -30,6 +33,7 @@ func (a *namesAhead) end() {
 	if a != nil {
 		a.cancel()
 		_, _ = a.wait() // only so that nothing outlasts the pass
+		a.clocks()
 	}
 }
 
@@ -41,5 +45,8 @@ func (w *writer) name(windows, closing []*core.Window) ([]billdb.Named, error) {
 		return w.askCells(w.ctx, windows, closing)
 	}
 	defer ahead.end()
+	if w.needsNumber() {
+		w.clocks = ahead.clocks()
+	}
 	return ahead.wait()
 }

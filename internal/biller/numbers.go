@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 )
@@ -16,15 +17,32 @@ import (
 // renumberAfter is less than any failover takes.
 const renumberAfter = time.Second
 
+// cellClocks is the answers of those cells that gave one.
+type cellClocks struct {
+	answers []cell.Watermark
+	at      time.Time // by the wall clock, which counts a pause of the machine
+}
+
+func (w *writer) askClocks(ctx context.Context) cellClocks {
+	answers := w.watermarks(ctx)
+	return cellClocks{answers, time.Now().Round(0)}
+}
+
+func isRecent(at time.Time) bool { return time.Since(at).Abs() < renumberAfter }
+
+func (w *writer) needsNumber() bool { return !isRecent(w.numberedAt) }
+
 // renumber raises the session's numbers to the earliest of the cells' times, since one clock that was far
 // ahead would keep them ahead of all later times. Only the first time does it make do with fewer clocks.
 // It also tells the write how far such lost commits can have reached.
 func (w *writer) renumber(ctx context.Context, write *billdb.Write) {
-	first := w.numberedAt.IsZero()
-	if !first && time.Since(w.numberedAt).Abs() < renumberAfter {
+	if !w.needsNumber() {
 		return
 	}
-	now, sealed, answers := event.MaxTime, event.MaxTime, w.watermarks(ctx)
+	if !isRecent(w.clocks.at) {
+		w.clocks = w.askClocks(ctx)
+	}
+	first, now, sealed, answers := w.numberedAt.IsZero(), event.MaxTime, event.MaxTime, w.clocks.answers
 	for _, answer := range answers {
 		now, sealed = min(now, answer.CellClock), min(sealed, w.pin.CloseAt.Due(answer.Watermark, answer.Cutoff))
 	}
@@ -39,5 +57,5 @@ func (w *writer) renumber(ctx context.Context, write *billdb.Write) {
 	if first || len(answers) == len(slices.DeleteFunc(slices.Clone(w.pin.Cells), func(c billdb.Cell) bool { return c.Dropped() })) {
 		w.session.NumberFrom(max(int64(now), w.lastCommit+1))
 	}
-	w.numberedAt = time.Now().Round(0) // by the wall clock, which counts a pause of the machine
+	w.numberedAt = w.clocks.at
 }

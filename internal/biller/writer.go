@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// The windows that close during one commit share the next, up to these limits.
-	windowsPerCommit, linesPerCommit = 1024, 100_000
+	// The windows that close during one commit share the next, up to so many and up to linesPerCommit.
+	windowsPerCommit = 1024
 	// Garbage is swept once there are so many files, or has waited so long.
 	sweepFiles, sweepAfter = 16, 10 * time.Second
 	// If windows have kept the writer from sweeping for so long, a sweep goes before them.
@@ -37,9 +37,10 @@ type writer struct {
 	committed  chan struct{}   // tells that windows have been committed
 	merges     context.Context
 	endMerges  context.CancelFunc
-	sweptAt    time.Time // when there was last no garbage
-	overdueAt  time.Time // see sweepOverdue
-	numberedAt time.Time // see numbers.go
+	sweptAt    time.Time  // when there was last no garbage
+	overdueAt  time.Time  // see sweepOverdue
+	numberedAt time.Time  // see numbers.go
+	clocks     cellClocks // likewise
 	vigil      *vigil.Vigil
 	recorder   *transcript.Recorder
 	// inherited is the files that a former standby needs, until a checkpoint of its own names them.
@@ -129,7 +130,7 @@ func (w *writer) update(ctx context.Context, ready func() bool, change func()) e
 // commit queues a window.
 func (w *writer) commit(window *core.Window, ending *core.Ending) error {
 	w.committing.Store(int64(window.End))
-	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
+	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*w.linesPerCommit() }, func() {
 		if n := len(w.checkpoints); n > 0 && ending != nil && len(w.windows) == 0 && ending.From() > event.Time(w.keptThrough.Load()) {
 			w.checkpoints[n-1].awaited = true
 		}
@@ -318,7 +319,7 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window) {
 func (w *writer) readyWindows() []*core.Window {
 	last, lines := w.session.Last(), 0
 	for i, window := range w.windows {
-		if i == windowsPerCommit || lines >= linesPerCommit || i > 0 && window.Start <= w.windows[i-1].Start { // at most one part of a window
+		if i == windowsPerCommit || lines >= w.linesPerCommit() || i > 0 && window.Start <= w.windows[i-1].Start { // at most one part of a window
 			return w.windows[:i]
 		}
 		if window.Closed != nil && window.HasEvents() && !w.neverSaves {
