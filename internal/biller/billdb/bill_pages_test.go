@@ -161,20 +161,22 @@ func streamed(t *testing.T, db *DB) (texts []string) {
 	ctx := t.Context()
 	testkit.Check(t, db.Snapshot(ctx, func(s *Snapshot) error {
 		var parts []RowPart
+		var sheets []int64
 		for _, sheet := range testkit.Must(s.SheetsAfter(ctx, 0, Portion{100, math.MaxInt32})) {
 			for _, row := range testkit.Must(sheet.Rows()) {
 				for number := range PartsOf(&row) {
-					parts = append(parts, RowPart{&row, number})
+					parts, sheets = append(parts, RowPart{&row, number}), append(sheets, sheet.Number)
 				}
 			}
 		}
 		for page := range slices.Chunk(parts, 530) {
-			adjusted, err := s.Adjustments(ctx, page, math.MaxInt)
+			adjusted, err := s.Adjustments(ctx, page, sheets, math.MaxInt)
+			sheets = sheets[len(page):]
 			testkit.Check(t, err)
 			own, others := PartReader{Pieces: testkit.Must(s.Pieces(ctx, page))}, PartReader{Pieces: adjusted.Pieces}
-			for _, part := range page {
+			for i, part := range page {
 				texts = append(texts, describe(*part.Row, testkit.Must(own.Lines(part))))
-				for _, a := range adjusted.ByRow[part.Row] {
+				for _, a := range adjusted.ByPart[i] {
 					texts = append(texts, describe(a.Row, testkit.Must(others.Lines(RowPart{&a.Row, PartsOf(&a.Row) - 1}))))
 				}
 			}
@@ -329,5 +331,28 @@ func TestBug5114TheViewsReadARowOfManyMeters(t *testing.T) {
 		if n := rowsOf(t, admin, view+", json_each_text(CAST(meters AS json)) WHERE value = '1099511627776'"); n != meters {
 			t.Errorf("%s has %d of the meters", view, n)
 		}
+	}
+}
+
+// A row of a million meters has more than the most fragments, and the last of those is the only value that may be toasted.
+func TestPagesAreCutToFitTheServersBlocks(t *testing.T) {
+	t.Parallel()
+	admin, url := billingtest.Postgres(t)
+	db, rows := openNew(t, url), oddRows(rand.New(rand.NewPCG(2, 2)), 3000)
+	session := load(t, db)
+	var toast string
+	testkit.Check(t, db.sql.QueryRow("SELECT CAST(CAST(reltoastrelid AS regclass) AS TEXT) FROM pg_class WHERE relname = 'bill_pages'").Scan(&toast))
+	testkit.Check(t, session.Write(t.Context(), hour(0, rows...)))
+	if chunks, later := rowsOf(t, admin, toast), rowsOf(t, admin, "bill_pages WHERE page < 0"); chunks > 0 || later == 0 {
+		t.Errorf("there are %d toasted chunks, and %d later fragments", chunks, later)
+	}
+
+	wide := billing.Line{Tenant: "wide", Meters: make([]billing.Meter, 1_000_000)}
+	for i := range wide.Meters {
+		wide.Meters[i] = billing.Meter{Name: fmt.Sprintf("m%07d", i), Sum: billing.Sum{uint64(i)}}
+	}
+	testkit.Check(t, session.Write(t.Context(), hour(1, wide)))
+	if posted := testkit.Must(db.Posted(t.Context(), "wide", 0, 0)); len(posted) != 1 || len(posted[0].Values) != len(wide.Meters) || rowsOf(t, admin, toast) == 0 {
+		t.Errorf("the wide row is read as %d, or was not too long to cut", len(posted))
 	}
 }

@@ -124,27 +124,28 @@ type textWindow struct {
 }
 
 // insertAdjustments plans and inserts a few at a time. It returns how many pieces the window has in all.
-func (w textWindow) insertAdjustments(ctx context.Context, db *DB, tx *transaction, onInserted func()) (pieces int, err error) {
-	const atOnce, sheetBytes = 8 << 10, 256 << 10
+func (w textWindow) insertAdjustments(ctx context.Context, db *DB, tx *transaction, tenants *directory, onInserted func()) (pieces int, err error) {
+	const sheetBytes = 256 << 10
 	pieces = len(w.rows.pieces)
 	var text []byte
-	var before int // adjustments
-	for some, err := range w.Adjustments.Batches(atOnce) {
+	var number int64 // of the next sheet
+	for some, err := range w.Adjustments.Batches(adjustmentsAtOnce) {
 		if err != nil {
 			return 0, err
 		}
 		sheets, plan := table{name: "adjustment_sheets"}, &piecePlan{start: w.Start, end: w.End, batch: w.rows.batch, first: pieces}
-		for i := range some {
-			a := &some[i]
-			if text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, schema.NoSheet)); i+1 == len(some) || len(text) > sheetBytes {
-				sheets.add(int64(w.Start), int64(a.For), int64(before+i), w.rows.commitNumber, billtext.EndSheet(text))
-				text = text[:0]
+		for sheet := range tenants.dealAdjustments(some) {
+			for i, a := range sheet.own {
+				if text = appendClosed(text, a, plan.add(a, some[0].For, schema.NoSheet)); i+1 == len(sheet.own) || len(text) > sheetBytes {
+					sheets.add(int64(w.Start), int64(some[0].For), number, w.rows.commitNumber, billtext.EndSheet(text), sheet.first, sheet.last)
+					text, number = text[:0], number+1
+				}
 			}
 		}
 		if err := db.insert(ctx, tx, &sheets, pieceTable(plan)); err != nil {
 			return 0, err
 		}
-		before, pieces = before+len(some), pieces+len(plan.pieces)
+		pieces += len(plan.pieces)
 		onInserted()
 	}
 	return pieces, nil
@@ -168,7 +169,7 @@ func (t *billTables) insert(ctx context.Context, db *DB, tx *transaction) error 
 		}
 	}
 	for i, w := range t.texts {
-		pieces, err := w.insertAdjustments(ctx, db, tx, onInserted)
+		pieces, err := w.insertAdjustments(ctx, db, tx, t.directory, onInserted)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ type table struct {
 	staged bool
 	// columns are given for a table that can be large, so that PostgreSQL gets it as a stream.
 	columns []string
-	// paged says that the rows are sheets of pages: four numbers, and no text.
+	// paged says that the rows are sheets of pages, which have only numbers and an empty text.
 	paged bool
 	// batches make further rows, of which there may be too many to hold at once. None is empty.
 	batches []func() ([][]any, error)
@@ -99,16 +99,21 @@ func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) (er
 
 // insertPaged gives PostgreSQL an array for each column. Thousands of rows of parameters would take it longer to plan than to insert.
 func insertPaged(ctx context.Context, tx *transaction, t *table) error {
-	arrays := make([]any, 4)
-	for column := range arrays {
+	var columns []string
+	var arrays []any
+	for column, first := range t.rows[0] {
+		if first == "" {
+			columns = append(columns, "''")
+			continue
+		}
 		var text []byte
 		for _, row := range t.rows {
 			text = strconv.AppendInt(append(text, ','), row[column].(int64), 10)
 		}
-		arrays[column] = "{" + string(text[1:]) + "}"
+		arrays = append(arrays, "{"+string(text[1:])+"}")
+		columns = append(columns, "unnest(CAST($"+strconv.Itoa(len(arrays))+" AS BIGINT[]))")
 	}
-	const numbers = "unnest(CAST($1 AS BIGINT[])), unnest(CAST($2 AS BIGINT[])), unnest(CAST($3 AS BIGINT[])), unnest(CAST($4 AS BIGINT[]))"
-	return tx.run(ctx, statement{query: "INSERT INTO " + t.name + " SELECT " + numbers + ", ''", args: arrays, table: t.name, each: 1})
+	return tx.run(ctx, statement{query: "INSERT INTO " + t.name + " SELECT " + strings.Join(columns, ", "), args: arrays, table: t.name, each: 1})
 }
 
 func (db *DB) insertValues(ctx context.Context, tx *transaction, t *table) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 
@@ -35,6 +34,10 @@ func (p RowPart) pieceKey() pieceKey {
 // Pieces holds the stored lines of some parts. It decodes each piece at its first use, and is safe for concurrent use.
 type Pieces struct {
 	decoded map[pieceKey]func() (*billtext.Piece, error)
+}
+
+func (p Pieces) add(stored storedPiece) {
+	p.decoded[stored.pieceKey] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(stored.words, stored.lines) })
 }
 
 // PartReader decodes lines from Pieces, for one goroutine.
@@ -74,7 +77,7 @@ func (s *Snapshot) Pieces(ctx context.Context, parts []RowPart) (Pieces, error) 
 			middle.add(part)
 		}
 	}
-	return s.readPieces(ctx, "<>", first, middle, last)
+	return s.readPieces(ctx, first, middle, last)
 }
 
 // pieceRange has the lowest and highest window, commit and number of some pieces. The zero value has no piece.
@@ -82,7 +85,6 @@ type pieceRange struct {
 	firstWindow, lastWindow event.Time
 	low, high               pieceKey
 	used                    bool
-	only                    map[pieceKey]bool // if set, the other pieces of the range are not wanted
 }
 
 func (r *pieceRange) add(part RowPart) {
@@ -91,20 +93,17 @@ func (r *pieceRange) add(part RowPart) {
 		r.firstWindow, r.low, r.high = event.MaxTime, pieceKey{math.MaxInt64, math.MaxInt64}, pieceKey{0, math.MinInt64}
 	}
 	key := part.pieceKey()
-	if r.only != nil {
-		r.only[key] = true
-	}
 	r.firstWindow, r.lastWindow = min(r.firstWindow, part.Row.Start), max(r.lastWindow, part.Row.Start)
 	r.low = pieceKey{min(r.low.commitNumber, key.commitNumber), min(r.low.number, key.number)}
 	r.high = pieceKey{max(r.high.commitNumber, key.commitNumber), max(r.high.number, key.number)}
 }
 
-// readPieces makes one query, or none if every range is empty. The operator compares a piece's sheet with schema.NoSheet.
-func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pieceRange) (Pieces, error) {
+// readPieces makes one query, or none if every range is empty.
+func (s *Snapshot) readPieces(ctx context.Context, ranges ...pieceRange) (Pieces, error) {
 	const (
 		inCommits = "b.window_start BETWEEN $%d AND $%d AND commit_number BETWEEN $%d AND $%d"
 		inRange   = `SELECT commit_number, piece, words, %s FROM line_batches AS b CROSS JOIN line_pieces AS p WHERE %s
-			AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN CAST($%d AS BIGINT) AND CAST($%d AS BIGINT) AND sheet + 0 %s %d`
+			AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN CAST($%d AS BIGINT) AND CAST($%d AS BIGINT) AND sheet + 0 <> %d`
 	)
 	hasPages, lines := s.dialect.hasPages(int(s.Format)), "lines"
 	if hasPages {
@@ -118,7 +117,7 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 		}
 		n := len(args)
 		commits := fmt.Sprintf(inCommits, n+1, n+2, n+3, n+4)
-		queries = append(queries, fmt.Sprintf(inRange, lines, commits, n+5, n+6, operator, schema.NoSheet))
+		queries = append(queries, fmt.Sprintf(inRange, lines, commits, n+5, n+6, schema.NoSheet))
 		if hasPages {
 			queries = append(queries, selectPagedPieces(commits, n+5, n+6))
 		}
@@ -132,9 +131,7 @@ func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pi
 		if err != nil {
 			return pieces, err
 		}
-		if slices.ContainsFunc(ranges, func(r pieceRange) bool { return r.only == nil || r.only[p.pieceKey] }) {
-			pieces.decoded[p.pieceKey] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(p.words, p.lines) })
-		}
+		pieces.add(p)
 	}
 	return pieces, nil
 }

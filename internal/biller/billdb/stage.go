@@ -40,6 +40,7 @@ type staging struct {
 	sheets      []stagedSheet // of rows
 	taken       atomic.Int64  // of those, by the sessions
 	adjusting   []*adjustingWindow
+	directory   *directory
 	adding      sync.Mutex // guards adjustments
 	adjustments *table     // adjustment_sheets, which gains its rows as they are staged
 	starts      []int64    // of their windows
@@ -68,7 +69,7 @@ type stagedSheet struct {
 }
 
 func (s *Session) newStaging(onSent func(pages int64)) *staging {
-	return &staging{db: s.db, batch: rand.Int64(), after: s.commitNumber, batches: table{name: "line_batches"}, onSent: onSent}
+	return &staging{db: s.db, batch: rand.Int64(), after: s.commitNumber, directory: &s.directory, batches: table{name: "line_batches"}, onSent: onSent}
 }
 
 // isEmpty is true of nil too, which SQLite has.
@@ -95,16 +96,16 @@ func (s *staging) add(w *core.Window, rows dealt, lines []int32, t *billTables) 
 	}
 	if len(s.sheets) > first || w.Adjustments.Len() > 0 {
 		s.starts, s.lines = append(s.starts, start), s.lines+w.Weight()+w.Adjustments.Len()
-		s.leastSheets += len(s.sheets) - first + (w.Adjustments.Len()+pagedTenants-1)/pagedTenants
+		s.leastSheets += len(s.sheets) - first + (w.Adjustments.Len()+adjustmentsPerSheet-1)/adjustmentsPerSheet
 		s.batches.add(start, t.commitNumber, s.batch)
 	}
 }
 
 // addAdjustmentSheet gives table adjustment_sheets a row, and returns the sheet's number in table bill_pages.
-func (s *staging) addAdjustmentSheet(w *adjustingWindow, adjusted event.Time) int64 {
+func (s *staging) addAdjustmentSheet(w *adjustingWindow, adjusted event.Time, sheet adjustmentSheet) int64 {
 	s.adding.Lock()
 	defer s.adding.Unlock()
-	s.adjustments.add(int64(w.Start), int64(adjusted), w.sheets, w.commitNumber, "")
+	s.adjustments.add(int64(w.Start), int64(adjusted), w.sheets, w.commitNumber, "", sheet.first, sheet.last)
 	w.sheets++
 	return -w.sheets
 }

@@ -3,7 +3,6 @@ package billdb
 import (
 	"encoding/binary"
 	"io"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/schema"
@@ -49,18 +48,14 @@ func (w *pageWriter) writeAll() error {
 
 // writeAdjustments takes some of a window's, until the sessions have taken all.
 func (w *pageWriter) writeAdjustments(window *adjustingWindow) error {
-	const atOnce = 32 * pagedTenants
 	for {
-		some, err := window.reader.Next(&w.adjusted, atOnce)
+		some, err := window.reader.Next(&w.adjusted, adjustmentsAtOnce)
 		if len(some) == 0 {
 			return err
 		}
-		w.own = w.own[:0]
-		for i := range some {
-			w.own = append(w.own, &some[i].Line)
-		}
-		for own := range slices.Chunk(w.own, pagedTenants) {
-			if err := w.writeSheet(&stagedSheet{window: window.Window, number: w.addAdjustmentSheet(window, some[0].For), shares: 1}, own); err != nil {
+		for sheet := range w.directory.dealAdjustments(some) {
+			number := w.addAdjustmentSheet(window, some[0].For, sheet)
+			if err := w.writeSheet(&stagedSheet{window: window.Window, number: number, shares: 1}, sheet.own); err != nil {
 				return err
 			}
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
-	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
@@ -25,8 +24,8 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 		end := len(w.parts) * (task + 1) / tasks
 		for i := len(w.parts) * task / tasks; i < end && err == nil; i++ {
 			page.Rows[i], err = w.rowOf(w.parts[i], pieces)
-			if err == nil && w.parts[i].Number == 0 {
-				page.Rows[i].Adjustments, err = w.adjustmentsIn(w.parts[i].Row)
+			if err == nil && i < w.adjusted.Parts {
+				page.Rows[i].Adjustments, err = w.adjustmentsOf(w.adjusted.ByPart[i])
 			}
 		}
 		return err
@@ -37,8 +36,8 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 	return page, nil
 }
 
-func (w *walk) adjustmentsIn(row *billing.Row) (all []bills.Adjustment, err error) {
-	for _, stored := range w.adjusted.ByRow[row] {
+func (w *walk) adjustmentsOf(own []billdb.Adjustment) (all []bills.Adjustment, err error) {
+	for _, stored := range own {
 		adjustment := bills.Adjustment{For: stored.For}
 		for number := range billdb.PartsOf(&stored.Row) {
 			part, err := w.rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted.Pieces})

@@ -76,7 +76,7 @@ func (s *Stream) awaitWalk(ctx context.Context, at position, limit int, wait tim
 
 func (s *Stream) walk(ctx context.Context, at position, size pageSize) (w *walk, err error) {
 	err = s.source.snapshot(ctx, func(ctx context.Context, db *billdb.Snapshot) (err error) {
-		w, err = s.walkFrom(ctx, db, at, size)
+		w, err = s.walkFrom(ctx, db, at, size, nil)
 		return err
 	})
 	return w, err

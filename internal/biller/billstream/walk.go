@@ -40,13 +40,15 @@ type walk struct {
 	bytes   int // in the sheets that have been passed
 
 	parts        []billdb.RowPart
+	sheets       []int64 // the number of each one's
 	pieces       billdb.Pieces
 	adjusted     billdb.Adjusted
 	windows      []billdb.Window
 	more, behind bool // as in bills.Page
 }
 
-func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position, size pageSize) (*walk, error) {
+// walkFrom takes the adjustments of the rows that it will find, if an earlier walk has read them.
+func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position, size pageSize, adjusted *billdb.Adjusted) (*walk, error) {
 	pin, err := db.Pin(ctx)
 	if err != nil {
 		return nil, err
@@ -60,12 +62,14 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	if err := w.takeRows(ctx); err != nil {
 		return nil, err
 	}
-	if s.Adjustments {
-		if w.adjusted, err = db.Adjustments(ctx, w.parts, maxPageAdjusted); err != nil {
+	if adjusted != nil {
+		w.adjusted = *adjusted
+	} else if s.Adjustments {
+		if w.adjusted, err = db.Adjustments(ctx, w.parts, w.sheets, maxPageAdjusted); err != nil {
 			return nil, err
 		}
 		if size.rows = w.adjusted.Parts; size.rows < len(w.parts) {
-			return s.walkFrom(ctx, db, at, size)
+			return s.walkFrom(ctx, db, at, size, &w.adjusted)
 		}
 	}
 	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
@@ -137,7 +141,7 @@ func (w *walk) takeSheet(s *sheet) error {
 }
 
 func (w *walk) takePart(part billdb.RowPart) {
-	w.parts = append(w.parts, part)
+	w.parts, w.sheets = append(w.parts, part), append(w.sheets, w.at.sheet.Number)
 	w.room--
 	w.lines += part.Len()
 	w.amounts += part.Len() * (len(part.Row.Values) + len(part.Row.SizesUS))

@@ -116,6 +116,7 @@ func (d *Dialect) Since7() string {
 	statements := []string{
 		passingColumn,
 		subtotalsTable,
+		adjustedColumns,
 	}
 	if d.hasPages {
 		statements = append(statements, passingTable(), d.pagedViews())

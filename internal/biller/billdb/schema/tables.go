@@ -168,6 +168,9 @@ INSERT INTO row_counts (name) VALUES ('bill_pages')`
 // passingColumn counts those of a stream's pages that went to table passing_pages.
 const passingColumn = "ALTER TABLE page_streams ADD passing BIGINT NOT NULL DEFAULT 0"
 
+// adjustedColumns give the lowest and the highest sheet of the tenants whose adjustments a row has. They are NULL in earlier rows.
+const adjustedColumns = "ALTER TABLE adjustment_sheets ADD first_sheet INTEGER; ALTER TABLE adjustment_sheets ADD last_sheet INTEGER"
+
 // Bins is how many partitions table passing_pages has.
 const Bins = 16
 

@@ -141,4 +141,5 @@ func must(t testing.TB, err error) {
 
 // ToFormat5 is the statements that give a new database the tables of release 0.4.
 const ToFormat5 = "ALTER TABLE windows DROP complete_through; ALTER TABLE windows DROP passed; ALTER TABLE windows DROP late; " +
+	"ALTER TABLE adjustment_sheets DROP first_sheet; ALTER TABLE adjustment_sheets DROP last_sheet; " +
 	"DROP TABLE page_streams; DROP TABLE subtotals; DROP TABLE tails; DROP TABLE lost_hosts; DROP TABLE dropped_hosts; DROP TABLE part_losses; DROP TABLE row_counts; DROP INDEX dropped_leases; UPDATE biller SET version = 5, writer = ''; "
