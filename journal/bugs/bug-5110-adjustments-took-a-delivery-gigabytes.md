@@ -10,6 +10,8 @@
 
 **Fix.** A page ends before the row that would take it past 40,000 lines of adjustments, and keeps only the stored lines that it needs. One run of each of those inputs then took 496 MiB and 15 s, and 179 MiB.
 
-**Cost.** Adjustments are not stored by tenant, so each page still scans all those of its windows, and twice if it must be shortened. One tenant's adjustments in one window are never split.
+Each page then still scanned all the adjustments of its windows, and twice if it had to be shortened. Now a commit puts those for one window in the order of their tenants' sheets, and format 8 records the sheets that each 256 of them span. A page reads only those that span its own, once. [Decision 2261](../2261-adjustments-on-every-session.md) has the figures.
 
-**Test.** `TestBug5110APageEndsBeforeItsAdjustmentsFillTheMemory`
+**Cost.** A page still reads up to 512 adjustments for each window that its rows adjust, however few rows it has. What release 0.6 committed is scanned whole. One tenant's adjustments in one window are never split.
+
+**Test.** `TestBug5110APageEndsBeforeItsAdjustmentsFillTheMemory`, `TestBug5110APageReadsOnlyTheAdjustmentsNearItsRows`

@@ -9,6 +9,7 @@ import (
 
 // PostgreSQL keeps the rows and lines of format 7 as the pages of package billtext, in table bill_pages. Page 0 of a sheet has
 // its rows, and the pages after that are the pieces of their lines. The sheet's row in table sheets or adjustment_sheets has no text.
+// Package schema says how a page is cut into the table's rows.
 // Only the pages of a batch in table line_batches count; see stage.go. The views read the pages, so a bill is stored once.
 //
 // SQLite could read them only slowly, and so keeps the JSON. So do the windows that an earlier release has closed.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -95,6 +96,27 @@ func readMillion(b *testing.B, pages iter.Seq2[*bills.Page, error]) {
 		}
 	}
 	b.ReportMetric(float64(most)/1e6, "live-MB")
+}
+
+// BenchmarkAdjusted reads 4,000 rows with their adjustments for 150 windows, as a close has them during a return.
+func BenchmarkAdjusted(b *testing.B) {
+	const tenants, missed = 4000, 150
+	eachDatabase(b, func(b *testing.B, w writer, dsn string) {
+		window := windowWith(missed, 1, manyTenants(tenants, 1)...)
+		var adjustments []billing.Adjustment
+		for n := range tenants * missed {
+			adjustments = append(adjustments, billing.Adjustment{For: hour(n % missed), Line: window.Lines[n/missed]})
+		}
+		window.Adjustments = billing.NewAdjustments(adjustments...)
+		w.commit(b, hour(missed+1), window)
+		stream := openStream(b, dsn)
+		stream.Adjustments = true
+		for b.Loop() {
+			for page := (&bills.Page{More: true}); page.More; {
+				page = testkit.Must(stream.Read(b.Context(), page.Cursor, 0))
+			}
+		}
+	})
 }
 
 // BenchmarkCommitBesideFollowers times the commit of 200,000 rows while followers read the bills over and over.
