@@ -2,6 +2,7 @@ package lines
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 )
 
@@ -48,7 +49,7 @@ func (f *finisher) takeSections(all []sorted, cuts []*entry) error {
 		}
 		return section.run.finish()
 	})
-	if err = cmp.Or(err, f.turnTo(account), f.run.endChunk()); err != nil {
+	if err = errors.Join(err, f.turnTo(account), f.run.endChunk()); err != nil {
 		return err
 	}
 	if f.list.count == 0 {
