@@ -81,7 +81,7 @@ func (c *fleetCell) generate(model *traffic.Model, events int) (free func()) {
 			page := &c.stored[index]
 			blocks = blocks[:0]
 			for i, host := range hosts {
-				c.fillBeat(&builder, host, c.timeOf(index), events)
+				c.fill(&builder, host, c.timeOf(index), fleetBeat, events)
 				producer, first := c.placeOf(index, i, events)
 				for _, tally := range builder.Tallies(producer.DigestKey(), first, c.window) {
 					page.tally.Add(tally)
@@ -102,11 +102,11 @@ func (c *fleetCell) generate(model *traffic.Model, events int) (free func()) {
 	return func() { _ = syscall.Munmap(room) }
 }
 
-func (c *fleetCell) fillBeat(builder *event.Builder, host *traffic.Host, start event.Time, events int) {
+func (c *fleetCell) fill(builder *event.Builder, host *traffic.Host, start event.Time, span time.Duration, events int) {
 	builder.Reset()
 	var e event.Event
 	for n := range events {
-		now := start.Add(fleetBeat * time.Duration(n) / time.Duration(events))
+		now := start.Add(span * time.Duration(n) / time.Duration(events))
 		host.Next(now, &e)
 		if e.Time = now; c.tracked && e.Type != event.Usage {
 			track(&e)

@@ -54,7 +54,7 @@ func (w *worker) horizonOfNewcomer(key *ident.Key, tenant uint32) event.Time {
 func (w *worker) putAway(sb *state.Sandbox, steps []rules.Step) {
 	sb.Whole = sb.Whole && !slices.ContainsFunc(steps, isArchived)
 	w.list = w.book.store.EncodeSteps(append(w.list[:0], sb.Older()...), steps, state.Unarchivable)
-	if len(w.list) > mostOlderBytes {
+	if len(w.list) > w.book.store.MostOlderBytes() {
 		w.archiveList(sb, sb.Name())
 		w.list, sb.Whole = w.list[:0], false
 	}

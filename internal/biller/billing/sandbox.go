@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// mostOlderBytes is how much of a running sandbox's past waits in memory, to be archived as one record.
-	mostOlderBytes = 256
 	// crowdedSteps is how many it has before it joins steps even though that may hide a renew that matters.
 	crowdedSteps = 16
 	// manySteps is how many it has before it looks for whole lives to put away.

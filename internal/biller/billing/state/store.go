@@ -34,6 +34,7 @@ type Store struct {
 	nextFile int64
 	Merging  int64        // the file that a Merge is writing, or 0
 	held     atomic.Int64 // the bytes of the sandboxes in memory
+	isLarge  bool         // whether those were a quarter of the Budget, at the last Measure
 	sweeps   sweeps
 }
 
@@ -55,6 +56,15 @@ func New(config Config, firstFile int64) *Store {
 	return st
 }
 
+// MostOlderBytes is how much of a running sandbox's past waits in memory, to be archived as one record. In time that is
+// half of a sandbox, and every checkpoint repeats it. So none waits once the sandboxes take a good part of the memory.
+func (st *Store) MostOlderBytes() int {
+	if st.isLarge {
+		return 0
+	}
+	return 256
+}
+
 // Measure tells the Budget what the sandboxes now take.
 func (st *Store) Measure() {
 	held := st.Unnamed.HeldBytes()
@@ -64,6 +74,7 @@ func (st *Store) Measure() {
 	stowed, _ := st.Stowed()
 	st.Budget.Crowded.Store(stowed > 0)
 	st.held.Store(held)
+	st.isLarge = stowed > 0 || held > st.Budget.MaxBytes/4
 	st.Budget.Sandboxes.Store(held + st.RetiredBytes())
 }
 
