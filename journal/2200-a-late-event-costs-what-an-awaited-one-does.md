@@ -49,9 +49,12 @@ The rest are single runs. With the workload's 300 hosts and blocks of 218 s, an 
 | --- | --- | --- |
 | Two dimensions, and a fifth of the events are meters | 435 | 525 |
 | Lives of 10 s | 355 | 535 |
+| Trackers' events | 159 | 362 |
 | A million tenants | 135 | 245 |
 | 20 s of each host in a slice | 398 | 270 |
 | 4 s | 1,840 | 537 |
+
+On 64 machines at 5f49b7a3, which also has [the new pacing](2220-helpings-and-turns.md) and saves beside the billing, one run billed the return in 34 s. The biller took 113 CPU-seconds in the 30 s that had nearly all of it, live load included. Reading the archive was 0.01 s of those, and summing intervals 11. Its three windows closed 4.2, 7.7 and 3.4 s late, mostly for staging 2 to 5 million adjustments each.
 
 **Wrong guess.** Late renews were thought to need a fast path. In whole blocks they were already cheaper than awaited ones, whose sandboxes are visited in every window. The harm was in the serial look-ups, which each save made dearer, and in the pacing that answered with thinner slices.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Steps were put away only if the last one was two seconds old at a slice's end, and came after all the others. Here it hardly ever was. So each slice judged the sandbox's whole life twice, and each save wrote it.
 
-**Fix.** A sandbox with 16 steps, all of one journal, is parted at an earlier step that would have passed that test had it been the last (`rules/parting.go`). The same host then keeps 4,000 to 6,000 steps, and an event costs 0.3 to 0.4 µs throughout.
+**Fix.** A sandbox with 16 steps, all of one journal, is parted at an earlier step that would have passed that test had it been the last (`rules/parting.go`). The same host then keeps 4,000 to 6,000 steps, and an event costs 0.3 to 0.4 µs throughout. On the 64 machines, the general rules stayed at 0.5 to 1 s of each 15 s for the two minutes that were profiled.
 
 **What remains.** Nothing is put away while another host's steps are among them, nor a tracker's, nor for one lease after a slice has ended on an overruled renew. Bug 67 has another cause, and is as it was.
 
