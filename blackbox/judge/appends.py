@@ -25,7 +25,7 @@ def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: fl
 
 def may_be_of_a_slow_absence(story: Story, given: float, sent: float, landed: float) -> bool:
     """Whether a time from over a second before an absence of the agent can have been saved in the five minutes after it."""
-    return any(given < began - 1 and began < landed and sent <= ended + 300 for began, ended in story.unwatched)
+    return any(given < gone - 1 and gone < landed and sent <= back + 300 for gone, back in story.surely_unwatched)
 
 
 def lacks_its_take_after_damage(cell: Cell, e: Record) -> bool:

@@ -59,6 +59,9 @@ class Story:
         self.unwatched: list[Span] = [
             (end, start + opening) for end, start in gaps if start + opening - end > MAX_SKEW - CRASH_CEILING
         ]
+        # A process lives on for a moment after its signal, so this has the latest time at which each of those can have begun.
+        stops = [r["t"] for r in cell.ops(host, "stopped") if not r["args"] or "agent" in r["args"]]
+        self.surely_unwatched: list[Span] = [(min((t for t in stops if a <= t <= b), default=a), b) for a, b in self.unwatched]
         self.absences = absences(cell, host)
         self.breaks += self.absences
         steps = cell.ops(host, "offset")

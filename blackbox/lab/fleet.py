@@ -276,6 +276,8 @@ class Fleet:
         for name in names.split() if isinstance(names, str) else names:
             note(self.nodes[name], verb, args=args)
             getattr(disks if hasattr(disks, verb) else processes, verb)(self.nodes[name], *args)
+            if verb in ("down", "kill"):
+                note(self.nodes[name], "stopped", args=args)
 
     def until(self, name: str, goal: str, done: Callable[[], object], every: float = 0.3) -> bool:
         deadline = time.time() + PATIENCE
