@@ -95,9 +95,14 @@ func (h *host) readUptime(f *fact) {
 	}
 }
 
-// isOfAbsence reports whether a caller gave a bare time at which no journal watched the clock. Such an event is marked.
+// isOfAbsence reports whether a caller gave a bare time at which no journal watched the clock, or which a slow clock can have
+// shown then. Such an event is marked.
 func (f *fact) isOfAbsence() bool {
-	return f.event.Hints == nil && slices.ContainsFunc(f.host.absences, func(a [2]event.Time) bool { return a[0] < f.event.Time && f.event.Time < a[1] })
+	t := f.event.Time
+	return f.event.Hints == nil && t != event.Unset && slices.ContainsFunc(f.host.absences, func(a [2]event.Time) bool {
+		savedAfter := f.savedAt == event.Unset || f.savedAt >= a[1] // or it was never confirmed
+		return a[0] < t && t < a[1] || t < a[0].Add(-time.Second) && savedAfter
+	})
 }
 
 // checkTracked holds a landed event to what its caller gave. If it is certain when the event's time was read,
