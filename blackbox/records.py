@@ -45,12 +45,19 @@ def slim(event: Record) -> Record:
     return dict(event, labels=event["labels"] | {"pad": "%08x" % zlib.crc32(pad.encode())}) if len(pad) > 8 else event
 
 
+def is_reboots_note(event: Record) -> bool:
+    """Whether the journal saved it, for a sandbox that a reboot had ended."""
+    return event.get("type") == "note" and "down" in event
+
+
 def key(event: Record) -> str:
     """What the writer called it. A host that may keep its ids local sends each as a label too."""
     if event.get("tenant", "").startswith("tracked-"):  # a tracker names its own events
         return f"tracker {event['host']}/{event['epoch']}/{event['seq']}"
     if event.get("tenant") == PROBE_TENANT:
         return f"probe {event['host']}/{event['epoch']}/{event['seq']}"
+    if is_reboots_note(event):
+        return f"reboot {event['host']}/{event['epoch']}/{event['seq']}"
     return str(event.get("labels", {}).get("k") or event.get("id"))
 
 

@@ -12,7 +12,7 @@ from blackbox.judge.events import FIRST, TAKES, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
 from blackbox.limits import CRASH_CEILING, MAX_SKEW
-from blackbox.records import PROBE_TENANT, Record, clock, key, micros
+from blackbox.records import PROBE_TENANT, Record, clock, is_reboots_note, key, micros
 
 
 def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: float) -> bool:
@@ -191,7 +191,7 @@ def judge_appends(cell: Cell) -> None:
             count["time events with down"] += 1
             if not is_end_of_a_boot(cell, e["host"], micros(e["down"]) / 1e6) and not is_down_dated_ahead(cell, e):
                 bad["time: down is not when the host went down"].append(e)
-            if e["type"] not in TAKES and not e.get("guessed"):
+            if e["type"] not in TAKES and not is_reboots_note(e) and not e.get("guessed"):
                 bad["time: a renew or stop with a down is not marked"].append(e)
         for e in (e for e in page["ev"] if e.get("guessed")):
             count["time events marked guessed"] += 1
@@ -212,5 +212,7 @@ def judge_appends(cell: Cell) -> None:
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
-        if not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
+        if unsent.startswith("reboot "):  # its down is judged above, and its effect by the line rules
+            count["P1 notes that a reboot ended a sandbox"] += 1
+        elif not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
             bad["P1 never sent"].append(landed[unsent])

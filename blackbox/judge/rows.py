@@ -31,7 +31,7 @@ def has_late_stop(check: Check, r: Record) -> bool:
     end = micros(r["window_start"]) + check.width
     events = [e for c in check.cells for e in c.stream if e["tenant"] == r["tenant"]]
     leases = {e["sandbox"]: 1000 * int(e["values"]["lease_ms"]) for e in events if "lease_ms" in e.get("values", {})}
-    notes = [e for e in events if e.get("note") == "missing" and e["t"] < end]
+    notes = [e for e in events if e.get("note") == "missing" and "down" not in e and e["t"] < end]
     missed = [e for e in notes if place(e) + leases[e["sandbox"]] < end]
     late = [e for e in events if e["type"] in ("hibernate", "reap") and e["t"] >= end]
     return any(stop["sandbox"] == note["sandbox"] and place(stop) <= place(note) for note in missed for stop in late)

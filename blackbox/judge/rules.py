@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from blackbox.judge.check import Check
 from blackbox.judge.lines import Amount, amounts, differences
-from blackbox.records import Record
+from blackbox.records import Record, is_reboots_note
 from blackbox.rules.charges import Usage, usage
 from blackbox.rules.stays import Event
 
@@ -42,7 +42,7 @@ def amounts_due(check: Check, streams: list[list[Record]], left_out: set[str]) -
 
 def judge_by_rules(check: Check) -> None:
     """A tenant is left out if it has a tracker's events, which are held to what really ran, or is listed as unresolved."""
-    left_out = check.doubted | {e["tenant"] for c in check.cells for e in c.stream if "boot" in e}
+    left_out = check.doubted | {e["tenant"] for c in check.cells for e in c.stream if "boot" in e and not is_reboots_note(e)}
     check.count["rules tenants left out"] = len(left_out)
     by_waiting = amounts_due(check, [c.stream for c in check.cells], left_out)
     for name in check.billers:

@@ -41,7 +41,17 @@ class Charges(Terms):
                 end = min(end, limit)
             elif following is s.last and sleep and e.at < sleep.at + SECOND:
                 end = min(end, sleep.at)
+            goes_on = following and (following.at <= self._lease_end(e) or "lease_ms" not in self.terms[e])
+            if (note := self.notes.get(e)) and note.down and not goes_on:
+                adopt = self._adopt_after(e, cuts)
+                end = min(end, max(note.down, adopt.at if adopt and adopt.at <= min(end, note.at) else 0))
             yield Cover(e.at, end, e)
+
+    def _adopt_after(self, e: Event, cuts: list[Event]) -> Event | None:
+        """The first cut after an event, if that is an adopt of its sandbox."""
+        later = (cut for cut in cuts if cut.order > e.order)
+        first = next((cut for cut in later if not (cut.stops and cut.host != e.host and cut.at < e.at + SECOND)), None)
+        return first if first and self.hands_on(first, e) else None
 
     def _clears_up(self, e: Event, s: Stay) -> bool:
         return e in self.began and e.host != s.first.host and took_over(s.first, self.began[e])
@@ -63,10 +73,8 @@ class Charges(Terms):
             return following.at
         if following and "lease_ms" not in self.terms[e]:
             return min([following.at] + [cut.at for cut in cuts if cut.at > e.at + SECOND])
-        later = (cut for cut in cuts if cut.order > e.order)
-        first = next((cut for cut in later if not (cut.stops and cut.host != e.host and cut.at < e.at + SECOND)), None)
-        if first and first.at <= end and self.hands_on(first, e):
-            return first.at
+        if (adopt := self._adopt_after(e, cuts)) and adopt.at <= end:
+            return adopt.at
         stops = (x for x in self.events if x.stops and (x.host, x.epoch) == (e.host, e.epoch))
         if any(stop.seq > e.seq and stop.at < e.at and not self._is_spent(stop, e) for stop in stops):
             return e.at

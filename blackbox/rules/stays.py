@@ -114,11 +114,24 @@ def without_disproved(events: list[Event]) -> list[Event]:
     return kept
 
 
+def reboots_notes(events: list[Event]) -> dict[Event, Event]:
+    """For rule 5: the first reboot's note that bears on each event."""
+    notes, last = dict[Event, Event](), dict[object, Event]()
+    for e in events:
+        if e.type != "note":
+            last[e.host] = e
+        elif e.host in last and e.down and last[e.host].at <= e.down:
+            notes.setdefault(last[e.host], e)
+    return notes
+
+
 class Stays:
     """Rule 2, on one name's events other than `usage`."""
 
     def __init__(self, events: list[Event]) -> None:
-        self.events = without_disproved(sorted(events, key=lambda e: e.order))
+        events = sorted(events, key=lambda e: e.order)
+        self.notes = reboots_notes(events)
+        self.events = without_disproved([e for e in events if e.type != "note"])
         self.stays: list[Stay] = []
         self.began: dict[Event, Event] = {}  # for each stop, the event that began its host's last stay
         self.collected: list[Event] = []  # the reaps by hosts that had already reaped
