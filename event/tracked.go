@@ -42,7 +42,7 @@ const (
 	Heard NoteKind = iota + 1
 	// Sign says that the host was still up at the note's time, and knew of no stop of the sandbox.
 	Sign
-	// Missing says that the daemon could not find the sandbox at the note's time.
+	// Missing says that the daemon could not find the sandbox at the note's time. With Event.Down, the journal says that a reboot has ended it.
 	Missing
 )
 

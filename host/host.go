@@ -131,6 +131,7 @@ func Open(o Options) (*Journal, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.SayFarewells()
 	return &Journal{p, log}, nil
 }
 

@@ -90,7 +90,7 @@ func TestStaysAreChargedAsTheNaiveRulesSay(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "moves": billingtest.GenerateMoves, "images": billingtest.GenerateImages,
 		"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled, "exits": billingtest.GenerateExits,
-		"reboots": billingtest.GenerateReboots,
+		"reboots": billingtest.GenerateReboots, "silent reboots": billingtest.GenerateSilentReboots,
 	} {
 		for seed := range uint64(testkit.Seeds(200)) {
 			h := generate(seed)

@@ -8,7 +8,13 @@
 
 **Cause.** Only the sandbox's next event told the biller of the reboot.
 
-**Fix.** None yet. Two were built, and both were undone, since they misbilled daemons that follow the manual.
+**Fix.** From level 4, the journal saves a `missing` note with `down` for each such sandbox, 5 s after its start. The note is taken out before any rule runs, and can only shorten what rule 5 gives its host's last event. [Entry 2320](../2320-a-note-that-only-shortens.md) has the design.
+
+**Cost.** One event for each silent sandbox, and a second that marks it after five minutes. A JSON reader must state level 4 to get past one. An old stay's note makes the biller read that name's past.
+
+**Left.** A cell below level 4, a copy of a journal, and `host adopt` save no note, so the lease is charged there.
+
+**Undone.** Two earlier fixes were undone, since they misbilled daemons that follow the manual.
 
 1. The journal saved the notes `sign` and `missing`, which need no new rule (`f1798705`). The black-box check showed that a sign counts as a renew, and so charged the old host for a sandbox that had moved away and stopped: 5.3 s for 4.0.
 2. It saved an assumed reap with a new label five seconds after a start, which rule 9 left out if the host went on (`7e9be7ce`). The biller's short cuts at first skipped that part of the rule. A model then found three wrong amounts on real processes, which 0.6.0 gets right:
@@ -19,6 +25,6 @@
 | 5581 | Renews that only carry meters did not overrule the reap, and then began no stay. | 2 s | 10 s |
 | 5582 | The reap extended a stay that another host's take had ended. | 15.9 s | 4 s |
 
-A forced reap or a zero lease would keep a later dated stop from counting. What is needed is an event that can only shorten the lease of its host's last event, and that any later event of that host replaces.
+A forced reap or a zero lease would keep a later dated stop from counting.
 
-**Test.** `TestBug5034ARebootEndsTheChargeThoughNoEventFollows`, which is expected to fail.
+**Tests.** `TestBug5034…` in the journal and in the biller's core, and the cases in `billingtest.TrackedCases`, which include the four histories above.

@@ -8,10 +8,10 @@
 
 **Cause.** A full table forgot only sandboxes whose leases had run out.
 
-**Fix.** It also forgets untracked sandboxes that a reboot has ended.
+**Fix.** It also forgets untracked sandboxes that a reboot has ended. It keeps their names in memory until the notes of [bug 5034](bug-5034-a-reboot-with-no-event-was-charged.md) are saved.
 
 **Cost.** None that was measured.
 
-**Rejected, and what is left.** A forgotten sandbox is still charged its lease, which is [bug 5034](bug-5034-a-reboot-with-no-event-was-charged.md).
+**Rejected, and what is left.** If the agent dies in the seconds between, a forgotten sandbox is charged its lease.
 
 **Tests.** `TestBug5112…`.

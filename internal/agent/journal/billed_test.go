@@ -2,12 +2,14 @@ package journal
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -46,26 +48,140 @@ func plainEvent(kind event.Type, sandbox string, lease time.Duration) event.Even
 	return e
 }
 
-// rebootSoon has the machine off for a minute.
-func (r *rig) rebootSoon() {
+// rebootAfter lets the machine run on for a time that the journal does not see, and then has it off for a minute.
+func (r *rig) rebootAfter(unseen func()) {
 	r.NoteAlive(r.now)
 	r.must(r.Close())
+	unseen()
 	r.now.Wall, r.now.Boot, r.options.BootID = r.now.Wall.Add(time.Minute), 10*time.Second, r.options.BootID+"+"
 	r.reopen()
 	r.pass(0)
 }
 
-func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
-	r := newLevelled(t, cell.HighestLevel)
-	r.save(plainEvent(event.Claim, "s", 10*time.Minute))
-	r.pass(2 * time.Second)
-	r.rebootSoon()
-	r.pass(10 * time.Minute)
-	var wrong error
-	if charged, _ := r.billOf("s"); charged != 2*time.Second {
-		wrong = fmt.Errorf("2s are charged as %v", charged)
+// sayFarewells does what a producer does that has been open for some time, and returns how many notes were new.
+func (r *rig) sayFarewells(open time.Duration) int {
+	before := r.Saved().Seq
+	for notes := r.Farewells(open, r.now); len(notes) > 0; notes = r.Farewells(open, r.now) {
+		_, err := r.AppendCall(&Call{SaveUngranted: true}, notes, make([]dedupe.Saved, len(notes)), r.now)
+		r.must(err)
+		r.Flush()
 	}
-	testkit.KnownBug(t, 5034, wrong)
+	return int(r.Saved().Seq - before)
+}
+
+func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
+	for _, lease := range []time.Duration{0, 10 * time.Minute} {
+		r := newLevelled(t, cell.HighestLevel)
+		for _, name := range []string{"silent", "stopped", "renewed", "woken", "restored", "metered"} {
+			r.save(plainEvent(event.Claim, name, lease))
+		}
+		r.save(claimFor("tracked", time.Minute, true), plainEvent(event.Claim, "lapsed", time.Second))
+		r.pass(2 * time.Second)
+		var late []event.Event
+		r.rebootAfter(func() {
+			r.elapse(5 * time.Second)
+			late = []event.Event{r.withUptime(plainEvent(event.Reap, "stopped", 0)), r.withUptime(plainEvent(event.Renew, "renewed", lease))}
+		})
+		if r.sayFarewells(time.Second) > 0 || r.sayFarewells(FarewellWait) != 6 || len(r.Running().Sandboxes) != 8 {
+			t.Fatalf("the notes are early, missing or too many, or the list is %v", r.Running().Sandboxes)
+		}
+		r.wantBill("silent", 2*time.Second, false)
+
+		r.save(late...)
+		meter := plainEvent(event.Renew, "metered", 0)
+		meter.Values = []event.Value{{Name: "bytes", Amount: 1}}
+		r.save(plainEvent(event.Wake, "woken", lease), plainEvent(event.Renew, "restored", lease), meter)
+		r.pass(time.Second)
+		r.save(plainEvent(event.Reap, "woken", 0), plainEvent(event.Reap, "restored", 0), plainEvent(event.Reap, "metered", 0))
+		r.sayFarewells(FarewellWait)
+		r.wantBill("stopped", 7*time.Second, false)
+		r.wantBill("renewed", 7*time.Second, false)
+		for _, name := range []string{"woken", "restored", "metered"} {
+			r.wantBill(name, 3*time.Second, true) // as any first event after a reboot that no dated stop precedes
+		}
+
+		for _, end := range []func(){r.disk.Kill, func() { r.must(r.Close()) }, func() { r.powerOff(time.Minute); r.must(r.Close()) }} {
+			end()
+			r.reopen()
+			if r.pass(0); r.sayFarewells(FarewellWait) > 0 {
+				t.Error("a restart saves the notes again")
+			}
+		}
+		r.sayFarewells(farewellDoubtWait)
+		r.wantBill("silent", 2*time.Second, true)
+		r.wantBill("stopped", 7*time.Second, false)
+	}
+}
+
+func TestBug5034ACellAtLevel3GetsItsNotesOnlyOnceItIsUpgraded(t *testing.T) {
+	r := newLevelled(t, cell.ThirdLevel)
+	r.save(plainEvent(event.Claim, "s", time.Hour))
+	r.pass(2 * time.Second)
+	r.rebootAfter(func() {})
+	if notes := r.sayFarewells(farewellDoubtWait); notes > 0 {
+		t.Errorf("%d notes are saved, which release 0.6.0 cannot read", notes)
+	}
+	r.must(r.RaiseLevel(cell.FourthLevel))
+	r.sayFarewells(FarewellWait)
+	r.wantBill("s", 2*time.Second, false)
+}
+
+// Sandboxes outlive their agent. After each reboot their daemon says what it missed, late or never, and wakes some.
+func TestBug5034OnlyTimeThatIsKnownToHaveRunIsCharged(t *testing.T) {
+	for seed := range uint64(150) {
+		r, random := newLevelled(t, cell.HighestLevel), rand.New(rand.NewPCG(seed, 0))
+		ran, leases := map[string]time.Duration{}, map[string]time.Duration{}
+		var running []string
+		for boot := range 4 {
+			for i := range 3 {
+				name := fmt.Sprint(boot, i)
+				running, leases[name] = append(running, name), time.Duration(random.IntN(2))*time.Hour
+				r.save(plainEvent(event.Claim, name, leases[name]))
+			}
+			up := time.Duration(1+random.IntN(20)) * time.Second
+			r.pass(up)
+			var missed []event.Event
+			var woken []string
+			r.rebootAfter(func() {
+				r.elapse(3 * time.Second)
+				for _, name := range running {
+					ran[name] += up
+					kind := []event.Type{0, event.Renew, event.Reap, event.Hibernate}[random.IntN(4)]
+					if kind != 0 {
+						ran[name], missed = ran[name]+3*time.Second, append(missed, r.withUptime(plainEvent(kind, name, 0)))
+					}
+					if kind != event.Reap && random.IntN(3) == 0 {
+						woken = append(woken, name)
+					}
+				}
+			})
+			for _, name := range woken {
+				missed = append(missed, plainEvent(event.Wake, name, leases[name]))
+			}
+			for _, e := range missed {
+				switch random.IntN(4) {
+				case 0:
+					r.sayFarewells(FarewellWait)
+				case 1:
+					r.must(r.Trim(r.now))
+					r.disk.Kill()
+					r.reopen()
+					r.pass(0)
+				}
+				r.save(e)
+			}
+			r.sayFarewells(FarewellWait)
+			running = woken
+		}
+		for _, name := range running {
+			r.save(plainEvent(event.Reap, name, 0))
+		}
+		for name, want := range ran {
+			if got, _ := r.billOf(name); got != want {
+				t.Fatalf("seed %d: %v of %s are charged as %v", seed, want, name, got)
+			}
+		}
+	}
 }
 
 func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
@@ -77,11 +193,16 @@ func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
 	r.save(claims...)
 	r.pass(2 * time.Second)
 	r.refuses(cell.TooLarge, plainEvent(event.Claim, "new", 0))
-	r.rebootSoon()
+	r.rebootAfter(func() {})
 	r.save(plainEvent(event.Claim, "new", 0))
 	if listed := r.Running().Sandboxes; !slices.ContainsFunc(listed, func(s running.Sandbox) bool { return s.Sandbox == "new" }) {
 		t.Errorf("the new sandbox is not among the %d that are listed", len(listed))
 	}
+	if notes := r.sayFarewells(FarewellWait); notes != len(claims) {
+		t.Errorf("%d notes are saved", notes)
+	}
+	r.wantBill("0", 2*time.Second, false)
+	r.wantBill("99999", 2*time.Second, false)
 }
 
 func TestBug5023AStepBackAfterACrashKeepsTheOrderOfUptimes(t *testing.T) {

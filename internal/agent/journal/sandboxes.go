@@ -105,7 +105,7 @@ func (j *Journal) wasCopyAfter(t event.Time) bool {
 // isUnsureOfOutage reports whether an event has a Down that may cut time which ran, or that cannot be sent. Only a take says
 // when its sandbox was restored. The original of a copy may have run on past the Down, and a biller below level 3 knows none.
 func (j *Journal) isUnsureOfOutage(placed *event.Event, unchecked bool) bool {
-	return placed.Down != event.Unset &&
+	return placed.Down != event.Unset && placed.Type != event.Note &&
 		(!placed.Type.IsTake() || j.sandboxes.MayHaveRunOn(placed) || unchecked || j.mayHaveOutlived(placed.Down) || j.Level() < level.Named)
 }
 

@@ -60,6 +60,8 @@ type Producer struct {
 	changed chan struct{} // closed at the next news from the store; nil if nobody waits
 	newest  *sharedCommit
 	fatal   error // what ends an adoption
+	// saysFarewells is set by SayFarewells.
+	saysFarewells bool
 	// endTurn ends the present attempt at a connection, or the wait for the next one if betweenAttempts is true.
 	endTurn         context.CancelCauseFunc
 	betweenAttempts bool

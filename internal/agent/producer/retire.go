@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -95,6 +96,9 @@ func (p *Producer) sealIfIdle() error {
 	j.Flush() // a claim may be waiting for its sync
 	if err := j.Busy(now); err != nil {
 		return err
+	}
+	if p.saysFarewells && len(j.Farewells(journal.FarewellWait, now)) > 0 {
+		return cell.Errorf(cell.Conflict, "the journal has yet to say which sandboxes a reboot has ended")
 	}
 	return j.Seal()
 }

@@ -324,6 +324,11 @@ func TestP9BillsAcrossRebootsAreThoseOfTheNaiveRules(t *testing.T) {
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"reboots": billingtest.GenerateReboots})
 }
 
+func TestBug5034BillsWithRebootsNotesAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{"silent reboots": billingtest.GenerateSilentReboots})
+}
+
 // P9 holds for each line, so a late change of size or dimension is adjusted line by line.
 func TestP9LinesAreThoseOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)

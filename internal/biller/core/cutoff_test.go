@@ -240,7 +240,7 @@ func TestBillsAtTheCutoffAreThoseOfTheNaiveRules(t *testing.T) {
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves, "reboots": billingtest.GenerateReboots,
 		"tracked": billingtest.GenerateTracked, "lines": func(seed uint64) billingtest.History { return billingtest.Generate(seed).WithSets(seed) },
-		"restless": billingtest.GenerateRestless, "reuses": billingtest.GenerateReuses,
+		"restless": billingtest.GenerateRestless, "reuses": billingtest.GenerateReuses, "silent reboots": billingtest.GenerateSilentReboots,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

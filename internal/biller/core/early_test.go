@@ -29,7 +29,7 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 	testkit.Slow(t)
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "busy": billingtest.GenerateBusy,
-		"tracked": billingtest.GenerateTracked, "reboots": billingtest.GenerateReboots,
+		"tracked": billingtest.GenerateTracked, "reboots": billingtest.GenerateReboots, "silent reboots": billingtest.GenerateSilentReboots,
 		"lines": func(seed uint64) billingtest.History { return billingtest.Generate(seed).WithSets(seed) },
 	} {
 		t.Run(kind, func(t *testing.T) {

@@ -176,7 +176,7 @@ func TestUsageIsThatOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves, "tracked": billingtest.GenerateTracked,
-		"reboots": billingtest.GenerateReboots,
+		"reboots": billingtest.GenerateReboots, "silent reboots": billingtest.GenerateSilentReboots,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -25,7 +25,9 @@ func (w *walk) checkBiller(s span) error {
 // An event that is merely guessed passes, since that field changes no amount.
 func (p *pager) checkEvent(i int) error {
 	shape, needed := &p.columns.Shapes[p.columns.Refs[i]], cell.FirstLevel
-	if shape.NeedsLevel3() {
+	if shape.Note != 0 && shape.Down != event.Unset {
+		needed = cell.FourthLevel
+	} else if shape.NeedsLevel3() {
 		needed = cell.ThirdLevel
 	} else if shape.NeedsLevel2() || p.columns.Types[i] > event.Reap {
 		needed = cell.SecondLevel

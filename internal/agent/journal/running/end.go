@@ -35,7 +35,12 @@ func (e End) Including(alive event.Time, from Source) End {
 
 func (e *entry) end() End { return End{Moment{e.Ended, e.EndedIn}, e.raised} }
 
-func (e *entry) setEnd(to End) { e.Ended, e.EndedIn, e.raised = to.Time, to.Spell, to.Raised }
+func (e *entry) setEnd(to End) {
+	if to.Time != e.Ended {
+		e.told = 0
+	}
+	e.Ended, e.EndedIn, e.raised = to.Time, to.Spell, to.Raised
+}
 
 // End is Ended, with what has raised it.
 func (t *Table) End(name Name) End {

@@ -121,6 +121,7 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 	for i := range t.entries {
 		e := &t.entries[i]
 		if goes(e) {
+			t.keepIfUntold(e)
 			t.count(e, -1)
 			delete(t.numbers, e.name().key())
 			continue

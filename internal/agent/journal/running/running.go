@@ -123,7 +123,8 @@ type Table struct {
 	down     Moment // the last reboot's
 	packed   []byte // scratch for giveTerms
 
-	noneLapsed event.Time // when MakeRoom last found nothing to forget
+	noneLapsed      event.Time // when MakeRoom last found nothing to forget
+	forgottenUntold []Untold
 
 	// Counts of the entries. held and stopped are by weight, and together count all.
 	held, stopped  int
@@ -165,8 +166,9 @@ type entry struct {
 	slow               bool // Time is by a Slow clock, and says nothing of other clocks' times
 	runThisBoot        bool // see Run
 	tracked, zeroLease bool
-	unclaimed          bool       // see IsUnclaimed
-	fate               Fate       // see Exit
+	unclaimed          bool // see IsUnclaimed
+	fate               Fate // see Exit
+	told               Told
 	turnSum            ChangeSum  // of the last tracked take or stop
 	more               *sets      // nil if it has none
 	changed            event.Time // of the last tracked take, resize or stop
@@ -481,7 +483,7 @@ func (t *Table) number(name Name) int32 {
 	return int32(len(t.entries))
 }
 
-// Note takes saved events, in the journal's order, and passes over usage and notes.
+// Note takes saved events, in the journal's order, and lists nothing for usage and notes.
 // It returns the latest true time of any but a renew of a sandbox that was not running.
 func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 	byShape := t.lookUp(c.Shapes)
@@ -497,6 +499,9 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			given, moves = moves[0].Reported, moves[1:]
 		}
 		if !c.Types[i].IsLifecycle() {
+			if note := &c.Shapes[ref]; note.Down != event.Unset {
+				t.noteTold(Name{note.Tenant, note.Sandbox}, note.Down)
+			}
 			continue
 		}
 		shape := &c.Shapes[ref]
@@ -683,8 +688,8 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 		t.correctTerms(e, r)
 		if !e.live {
 			e.setEnd(End{})
-		} else if e.Ended != event.Unset && e.EndedIn == event.Unset {
-			e.Ended = max(e.Ended, e.Time)
+		} else if e.Ended != event.Unset && e.EndedIn == event.Unset && e.Ended < e.Time {
+			e.Ended, e.told = e.Time, 0
 		}
 		t.count(e, 1)
 	}

@@ -27,6 +27,7 @@ type Stored struct {
 	Unclaimed   bool       `json:"unclaimed,omitzero"`
 	Exit        Exit       `json:"exit,omitzero"`
 	Resumed     Resumption `json:"resumed,omitzero"`
+	Told        Told       `json:"told,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -43,7 +44,7 @@ func (t *Table) Store(live bool) iter.Seq[*Stored] {
 			s = Stored{
 				Sandbox: e.sandbox(), Raised: e.raised, Turned: e.turned, Twice: e.twice, Slow: e.slow, Stray: e.stray, Spell: e.spell, Boot: int64(e.boot),
 				Overtaking: e.overtaking, ThisBoot: e.thisBoot, Run: e.turn().Run,
-				LeaseAtMost: e.leaseAtMost, Changed: e.changed, TurnSum: e.turnSum, Unclaimed: e.unclaimed, Exit: e.exit(), Resumed: e.resumed,
+				LeaseAtMost: e.leaseAtMost, Changed: e.changed, TurnSum: e.turnSum, Unclaimed: e.unclaimed, Exit: e.exit(), Resumed: e.resumed, Told: e.told,
 			}
 			if !yield(&s) {
 				return
@@ -68,7 +69,7 @@ func (t *Table) restoreEntry(e *entry, s *Stored) {
 	t.count(e, -1)
 	e.last, _ = event.ParseType(s.LastEvent) // Store gave it
 	e.live = e.last.Valid() && !Stops(e.last)
-	e.Time, e.Ended, e.EndedIn, e.raised = s.Time, s.Ended, s.EndedIn, s.Raised
+	e.Time, e.Ended, e.EndedIn, e.raised, e.told = s.Time, s.Ended, s.EndedIn, s.Raised, s.Told
 	e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
 	e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
 	e.began, e.runThisBoot = s.Run.Began, s.Run.ThisBoot

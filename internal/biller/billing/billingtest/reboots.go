@@ -48,3 +48,38 @@ func GenerateReboots(seed uint64) History {
 	}
 	return h
 }
+
+// GenerateSilentReboots adds reboots' notes to another kind of history.
+func GenerateSilentReboots(seed uint64) History {
+	r := rand.New(rand.NewPCG(seed, 53))
+	h := pick(r, Generate, GenerateLives, GenerateMoves, GenerateReuses, GenerateImages, GenerateReboots, GenerateReboots, GenerateTracked)(seed)
+	for i := range h.Journals {
+		h.Journals[i].Level2From, h.Journals[i].Level3From, h.Journals[i].Level4From = 1, 1, 1
+		h.Journals[i].Events = withRebootsNotes(r, h.Journals[i].Events, pick(r, 0.03, 0.3))
+	}
+	return h
+}
+
+// withRebootsNotes adds notes to a journal's events, each for a sandbox that has had an event. Most say that the machine went down soon
+// after the last of those. Some reaps are dropped, so that their sandboxes get no later event.
+func withRebootsNotes(r *rand.Rand, events []event.Event, chance float64) (all []event.Event) {
+	last := map[Name]event.Time{}
+	for i, e := range events {
+		if e.Type == event.Reap && r.Float64() < chance {
+			continue
+		}
+		if all = append(all, e); e.Type.IsLifecycle() {
+			last[Name{e.Tenant, e.Sandbox}] = e.Time
+		}
+		earlier := events[max(i-pick(r, r.IntN(4), r.IntN(20), r.IntN(1+i)), 0)]
+		heard, found := last[Name{earlier.Tenant, earlier.Sandbox}]
+		if !found || r.Float64() >= chance {
+			continue
+		}
+		all = append(all, event.Event{
+			Type: event.Note, Note: event.Missing, Tracked: true, Boot: bootNamed("N"), Tenant: earlier.Tenant, Sandbox: earlier.Sandbox, Time: e.Time,
+			Down: pick(r, heard, heard+300_000, heard+2e6, (heard+e.Time)/2, heard-3e6),
+		})
+	}
+	return all
+}

@@ -3,6 +3,7 @@ package rules
 import (
 	"flag"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,6 +19,32 @@ type crowd struct {
 	*rand.Rand
 	cells int
 	seq   event.Seq
+	notes bool // whether it makes reboots' notes too
+}
+
+// withNotes marks the seeds of such crowds.
+const withNotes = 1 << 32
+
+// bothWays yields so many seeds with no reboots' notes, and as many with.
+func bothWays(count uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for seed := uint64(0); seed < count && yield(seed) && yield(seed|withNotes); seed++ {
+		}
+	}
+}
+
+// noted adds a reboot's note after some of the steps. Most are by that step's host.
+func (c *crowd) noted(steps []Step) []Step {
+	for _, s := range slices.Clone(steps) {
+		if !c.notes || c.IntN(4) > 0 {
+			continue
+		}
+		down := s.Place + c.wait() - 1
+		note := c.step(pick(c.Rand, int(s.Host), int(s.Host), c.IntN(3*c.cells)), event.Note, down+c.wait())
+		note.Terms, note.Boot, note.Marks, note.Down = Terms{}, Unwatched, Marks(event.Missing), down
+		steps = append(steps, note)
+	}
+	return steps
 }
 
 func (c *crowd) wait() event.Time {
@@ -55,7 +82,7 @@ func (c *crowd) past(from, to event.Time) (steps []Step) {
 			}
 		}
 	}
-	return slices.DeleteFunc(steps, func(s Step) bool { return s.Place >= to })
+	return slices.DeleteFunc(c.noted(steps), func(s Step) bool { return s.Place >= to })
 }
 
 // Unless the rules ask for the past, new events change the charge alike with and without the bygones.
@@ -69,11 +96,8 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 	}
 	var compared uint64
 	seeds := []uint64{85207} // a wake finds a bygone sleeper in another cell
-	for seed := range testkit.Seeds(*pasts) {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
-		c := crowd{Rand: rand.New(rand.NewPCG(seed, 0)), cells: 1 + int(seed%3)}
+	for _, seed := range slices.AppendSeq(seeds, bothWays(testkit.Seeds(*pasts))) {
+		c := crowd{Rand: rand.New(rand.NewPCG(seed, 0)), cells: 1 + int(seed%3), notes: seed >= withNotes}
 		const now = 125 * Slack
 		all := c.past(100*Slack, now)
 		undecided := j.Bill(all).Undecided
@@ -93,6 +117,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 				at += c.wait()
 				news = append(news, c.anything(at))
 			}
+			news = c.noted(news)
 			if v := j.Bill(slices.Concat(kept, news)); v.NeedsPast || v.MayRepeat && b.Open {
 				continue
 			}
@@ -111,6 +136,9 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 func told(steps []Step) (text string) {
 	for _, s := range steps {
 		text += fmt.Sprintf("%d/%d %g %v lease=%g; ", s.Host/3, s.Host%3, float64(s.Place)/1e6, s.Kind, float64(s.Lease)/1e6)
+		if s.Down != event.Unset {
+			text += fmt.Sprintf("(down=%g) ", float64(s.Down)/1e6)
+		}
 	}
 	return text
 }

@@ -68,9 +68,16 @@ func sightings(s *Step, places []event.Time) (all []Sighting) {
 }
 
 func TestP9HiddenRenewsChangeNoVerdictThatIsCalledExact(t *testing.T) {
-	for seed := range testkit.Seeds(*histories) {
+	for seed := range bothWays(testkit.Seeds(*histories)) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		single, steps, places := overtaking(r)
+		for i := 0; i < 3 && seed >= withNotes; i++ {
+			s := pick(r, single[len(single)-1], single[r.IntN(len(single))])
+			at := s.Place + event.Time(r.IntN(20))*Slack/10
+			note := Step{Kind: event.Note, Place: at, Before: at, Until: at, Down: (s.Place + at) / 2, Host: s.Host, Epoch: event.Epoch(2 + i), Seq: 1, LastSeq: 1}
+			note.Boot, note.Marks = Unwatched, Marks(event.Missing)
+			single, steps, places = append(single, note), append(steps, note), append(places, []event.Time{at})
+		}
 		each, together := Judge{Hosts: hostInTwoCells}, Judge{Hosts: hostInTwoCells}
 		for len(together.Bill(steps).Inexact) > 0 {
 			i := together.Inexact[0]

@@ -46,7 +46,7 @@ func (c *crowd) journey(at event.Time) (steps []Step, end event.Time) {
 		host = c.IntN(3 * c.cells)
 	}
 	say(host, event.Reap)
-	return steps, at
+	return c.noted(steps), at
 }
 
 func threeToACell(host uint32) Host { return Host{Cell: int(host / 3), Name: fmt.Sprint(host % 3)} }
@@ -63,7 +63,7 @@ func (j *Judge) charge(steps []Step) (sum int64) {
 // those for which needs is true, and returns an error if any other is charged differently.
 func compareWithoutLives(seed uint64, needs func(*Verdict) bool) (compared uint64, err error) {
 	j := Judge{Hosts: threeToACell}
-	c := crowd{Rand: rand.New(rand.NewPCG(seed, 1)), cells: 1 + int(seed%3)}
+	c := crowd{Rand: rand.New(rand.NewPCG(seed, 1)), cells: 1 + int(seed%3), notes: seed >= withNotes}
 	var past []Step
 	for at := 100 * Slack; len(past) == 0 || c.IntN(2) == 0; {
 		life, end := c.journey(at)
@@ -90,7 +90,7 @@ func compareWithoutLives(seed uint64, needs func(*Verdict) bool) (compared uint6
 
 func TestP9EndedLivesChangeNoLaterCharge(t *testing.T) {
 	var compared uint64
-	for seed := range testkit.Seeds(*pasts / 2) {
+	for seed := range bothWays(testkit.Seeds(*pasts / 2)) {
 		n, err := compareWithoutLives(seed, func(v *Verdict) bool { return v.NeedsLives })
 		testkit.Check(t, err)
 		compared += n
@@ -112,7 +112,7 @@ func TestAJudgeThatNeverAsksForEndedLivesIsCaught(t *testing.T) {
 // compareOneByOne is compareWithoutLives for lives that are forgotten in turn, so that each is judged without those before it.
 func compareOneByOne(seed uint64, needs func(*Verdict, Lives) bool) (compared uint64, err error) {
 	j := Judge{Hosts: threeToACell}
-	c := crowd{Rand: rand.New(rand.NewPCG(seed, 2)), cells: 2 + int(seed%2)}
+	c := crowd{Rand: rand.New(rand.NewPCG(seed, 2)), cells: 2 + int(seed%2), notes: seed >= withNotes}
 	var past []Step
 	gone := Lives{Horizon: 100 * Slack}
 	for range 5 {
@@ -135,7 +135,7 @@ func compareOneByOne(seed uint64, needs func(*Verdict, Lives) bool) (compared ui
 
 func TestP9LivesThatAreForgottenOneByOneChangeNoLaterCharge(t *testing.T) {
 	var compared uint64
-	for seed := range testkit.Seeds(*pasts) {
+	for seed := range bothWays(testkit.Seeds(*pasts)) {
 		n, err := compareOneByOne(seed, func(v *Verdict, gone Lives) bool { return v.NeedsLives || gone.Collected && v.WakesAbroad })
 		testkit.Check(t, err)
 		compared += n
