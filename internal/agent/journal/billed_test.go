@@ -64,7 +64,9 @@ func (r *rig) sayFarewells(open time.Duration) int {
 	for notes := r.Farewells(open, r.now); len(notes) > 0; notes = r.Farewells(open, r.now) {
 		_, err := r.AppendCall(&Call{SaveUngranted: true}, notes, make([]dedupe.Saved, len(notes)), r.now)
 		r.must(err)
-		r.Flush()
+		if r.Flush(); r.Saved().Seq-before > 2*running.MaxSandboxes {
+			r.t.Fatalf("the notes never end: %+v", notes[0])
+		}
 	}
 	return int(r.Saved().Seq - before)
 }
@@ -191,6 +193,7 @@ func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
 		claims[i] = plainEvent(event.Claim, fmt.Sprint(i), 0)
 	}
 	r.save(claims...)
+	began := r.now.Wall
 	r.pass(2 * time.Second)
 	r.refuses(cell.TooLarge, plainEvent(event.Claim, "new", 0))
 	r.rebootAfter(func() {})
@@ -198,10 +201,11 @@ func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
 	if listed := r.Running().Sandboxes; !slices.ContainsFunc(listed, func(s running.Sandbox) bool { return s.Sandbox == "new" }) {
 		t.Errorf("the new sandbox is not among the %d that are listed", len(listed))
 	}
-	if notes := r.sayFarewells(FarewellWait); notes != len(claims) {
+	r.save(dated(plainEvent(event.Renew, "0", 0), began)) // it is forgotten, and is listed again with the same end
+	if notes := r.sayFarewells(FarewellWait); notes < len(claims) || notes > len(claims)+1 {
 		t.Errorf("%d notes are saved", notes)
 	}
-	r.wantBill("0", 2*time.Second, false)
+	r.wantBill("1", 2*time.Second, false)
 	r.wantBill("99999", 2*time.Second, false)
 }
 

@@ -50,7 +50,8 @@ func (t *Table) Untold(stage Told, most int, wanted func(ended event.Time) bool)
 func (t *Table) noteTold(name Name, down event.Time) {
 	if e := t.find(name); e != nil && e.Ended == down {
 		e.told = min(e.told+1, ToldInDoubt)
-	} else if i := slices.Index(t.forgottenUntold, Untold{Name: name, Ended: down}); i >= 0 { // nearly always the first
+	}
+	if i := slices.Index(t.forgottenUntold, Untold{Name: name, Ended: down}); i >= 0 { // nearly always the first
 		t.forgottenUntold[i] = t.forgottenUntold[0]
 		t.forgottenUntold = t.forgottenUntold[1:]
 	}
