@@ -39,12 +39,13 @@ func findCuts(all []sorted) (accounts [][]*entry, err error) {
 
 // takeSections is takeBetween, from the first of some entries of one account up to the last.
 func (f *finisher) takeSections(all []sorted, cuts []*entry) error {
-	account, sections := cuts[0].Account, make([]*finisher, len(cuts)-1)
 	pool := f.closing.ledger.room.Pool
+	account, sections := cuts[0].Account, make([]*finisher, min(len(cuts)-1, max(pool.Workers, 2))) // each must search every run
+	cut := func(i int) *entry { return cuts[i*(len(cuts)-1)/len(sections)] }
 	err := pool.All(len(sections), func(_, i int) error {
 		section := f.closing.newFinisher(nil)
 		sections[i], section.account = section, account
-		if err := section.takeBetween(all, cuts[i], cuts[i+1]); err != nil {
+		if err := section.takeBetween(all, cut(i), cut(i+1)); err != nil {
 			return err
 		}
 		return section.run.finish()
