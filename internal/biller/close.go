@@ -112,9 +112,9 @@ func (c *closing) take(ctx context.Context, j job) error {
 		if last && c.standby == nil && !c.writer.hasWindows() && j.sealed.End > event.Time(c.published.Load()) {
 			c.writer.askAhead(c.closer.Outline(j.sealed))
 		}
-		c.pace.begin(j.sealed.End, began)
+		c.pace.begin(j.sealed.End, j.sealed.LateEvents(), began)
 		outcome, err = c.closer.Close(j.sealed)
-		c.pace.billed(j.sealed.LateEvents(), time.Now())
+		c.pace.billed(time.Now())
 		for _, tally := range j.sealed.Tallies {
 			c.unsavedEvents += tally.Events
 		}

@@ -36,8 +36,7 @@ const (
 
 // backlogPace shares out the helpings. It is safe for concurrent use.
 type backlogPace struct {
-	least  int // events in a helping
-	window time.Duration
+	least int // events in a helping
 
 	mu sync.Mutex
 	// The slices with late events had so many, and took so long. Each counts for less as later ones follow.
@@ -45,13 +44,15 @@ type backlogPace struct {
 	measuredAt      time.Time
 	unread          time.Duration // the most that folding has trailed the cells, since then
 
-	begun   event.Time // the end of the last slice that the closing stage has taken up
-	begunAt time.Time
-	cells   []pacedCell // by slot
+	begun     event.Time // the end of the last slice that the closing stage has taken up
+	begunAt   time.Time
+	begunLate uint64 // its late events
+	quota     lateQuota
+	cells     []pacedCell // by slot
 }
 
 func newBacklogPace(cells, cores int, window time.Duration) *backlogPace {
-	return &backlogPace{least: leastHelping * cores, window: window, cells: make([]pacedCell, cells)}
+	return &backlogPace{least: leastHelping * cores, quota: lateQuota{window: window}, cells: make([]pacedCell, cells)}
 }
 
 type pacedCell struct {
@@ -64,26 +65,27 @@ type pacedCell struct {
 func (c *pacedCell) waits(now time.Time) bool { return now.Sub(c.waitedAt) < waitLasts }
 
 // begin notes that the closing stage takes up a slice.
-func (p *backlogPace) begin(end event.Time, now time.Time) {
+func (p *backlogPace) begin(end event.Time, lateEvents uint64, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.begun, p.begunAt = end, now
+	p.begun, p.begunLate, p.begunAt = end, lateEvents, now
+	p.quota.begin(end, int(lateEvents), now)
 }
 
 // billed notes that the slice is billed. Its other events count toward its time, so a busy biller takes smaller helpings.
-func (p *backlogPace) billed(lateEvents uint64, now time.Time) {
+func (p *backlogPace) billed(now time.Time) {
 	const remembered = 2.0 // seconds
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	took := max(now.Sub(p.begunAt), p.unread).Seconds()
-	if p.unread = 0; lateEvents == 0 {
+	if p.unread = 0; p.begunLate == 0 {
 		return
 	}
 	kept := remembered / (remembered + took)
 	if now.Sub(p.measuredAt) > forgetAfter {
 		kept = 0
 	}
-	p.events, p.seconds, p.measuredAt = kept*p.events+float64(lateEvents), kept*p.seconds+took, now
+	p.events, p.seconds, p.measuredAt = kept*p.events+float64(p.begunLate), kept*p.seconds+took, now
 }
 
 // helping returns its events. It is called under the lock.
@@ -125,12 +127,13 @@ func (p *backlogPace) heard(slot int, backlog cell.PassedBacklog, folded event.T
 // So a helping may not reach every cell, and goes first to those whose hosts are furthest behind.
 // It is called under the lock.
 func (p *backlogPace) roomOf(own *pacedCell, now time.Time) int {
-	helping := int(float64(p.helping(now)) * p.taper(own.Cutoff))
-	if own.Events == 0 {
+	helping := p.helping(now)
+	helping = min(int(float64(helping)*p.taper(own.Cutoff)), p.quota.limit(helping, own.Cutoff, now))
+	if own.Events == 0 || helping <= 0 {
 		return 0
 	}
 	if !own.waits(now) { // its hosts send no faster than they land, so no share is kept for it
-		return helping / len(p.cells)
+		return max(helping/len(p.cells), 1)
 	}
 	var waiting []*pacedCell
 	free, events := helping, 0
@@ -155,15 +158,17 @@ func (p *backlogPace) roomOf(own *pacedCell, now time.Time) int {
 // taper shrinks the helpings toward a window's end, so that little of them is left to bill once it has come.
 func (p *backlogPace) taper(cutoff event.Time) float64 {
 	const least = 0.3
-	left := cutoff.Window(p.window).Add(p.window).Sub(cutoff)
-	return min(max(left.Seconds()/min(2*helpingTime, p.window/5).Seconds(), least), 1)
+	window := p.quota.window
+	left := cutoff.Window(window).Add(window).Sub(cutoff)
+	return min(max(left.Seconds()/min(2*helpingTime, window/5).Seconds(), least), 1)
 }
 
-// word takes how far a cell has been folded, and returns what to tell it. It reports false if the closing stage is stuck.
-func (p *backlogPace) word(slot int, at core.Position, now time.Time) (takenUp cell.Cursor, room int, works bool) {
+// word takes how far a cell has been folded and the windows are committed, and returns what to tell it. It reports false if the closing stage is stuck.
+func (p *backlogPace) word(slot int, at core.Position, closed event.Time, now time.Time) (takenUp cell.Cursor, room int, works bool) {
 	const mostPositions = 256
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.quota.noteClosed(closed, p.helping(now), now)
 	c := &p.cells[slot]
 	c.folded = append(c.folded[:min(len(c.folded), mostPositions)], at)
 	if c.Used == 0 || !c.Waits {
@@ -194,7 +199,7 @@ func (p *pass) tellProgress(ctx context.Context, w *writer, intake *core.Intake,
 		if at.Cursor == (cell.Cursor{}) {
 			continue
 		}
-		takenUp, room, works := p.pace.word(slot, at, time.Now())
+		takenUp, room, works := p.pace.word(slot, at, event.Time(p.published.Load()), time.Now())
 		if !works || !at.Passing || w.lastLead.Load() == nil && !p.vigil.View().Silent {
 			continue
 		}

@@ -27,6 +27,7 @@ type pacedReturn struct {
 	live                    float64 // of each second
 	perRead, perEvent       float64
 	perStep                 float64 // for each sandbox that has late events in a slice
+	perCommitted            float64 // for each late event of a window
 }
 
 type modelHost struct {
@@ -53,6 +54,9 @@ type modelSlice struct {
 	late map[*modelHost]int
 }
 
+// modelCommit is that of the window with an end.
+type modelCommit struct{ end, doneAt time.Duration }
+
 // returnModel is a pacedReturn under way.
 type returnModel struct {
 	pacedReturn
@@ -65,6 +69,9 @@ type returnModel struct {
 	open                map[*modelHost]int
 	jobs                []modelSlice
 	billedTo, busyUntil time.Duration
+	lateInWindow        int
+	commits             []modelCommit
+	committed           time.Duration // the end of the last such window
 
 	reading, billing float64       // the return, so far
 	slowestClose     time.Duration // from a window's end until its last slice was billed
@@ -103,6 +110,7 @@ func (r pacedReturn) run(random *rand.Rand, until time.Duration) *returnModel {
 		}
 		m.fold()
 		m.bill()
+		m.commit()
 	}
 	return m
 }
@@ -142,7 +150,7 @@ func (m *returnModel) tell(slot int, c *modelCell) {
 	if c.read > 0 {
 		at.LateDue = modelTime(c.log[c.read-1].at)
 	}
-	takenUp, room, works := m.pace.word(slot, at, m.wall())
+	takenUp, room, works := m.pace.word(slot, at, modelTime(m.committed), m.wall())
 	if !works {
 		return
 	}
@@ -175,8 +183,9 @@ func (m *returnModel) fold() {
 			}
 		}
 		enough := len(m.open) > 0 && m.low >= m.firstLate+shortest && uint64(lateIn(m.open)) >= m.pace.enoughToCut(m.wall())
-		if enough || m.low/modelWindow > m.cut/modelWindow {
-			m.jobs, m.open, m.cut = append(m.jobs, modelSlice{m.low, m.open}), map[*modelHost]int{}, m.low
+		if end := m.cut.Truncate(modelWindow) + modelWindow; enough || m.low >= end {
+			m.cut = min(m.low, end)
+			m.jobs, m.open = append(m.jobs, modelSlice{m.cut, m.open}), map[*modelHost]int{}
 		}
 		if next == nil {
 			return
@@ -200,8 +209,14 @@ func lateIn(late map[*modelHost]int) (events int) {
 func (m *returnModel) bill() {
 	if m.busyUntil > 0 && m.now >= m.busyUntil {
 		s := m.jobs[0]
-		m.pace.billed(uint64(lateIn(s.late)), m.wall())
-		if s.end/modelWindow > m.billedTo/modelWindow {
+		m.pace.billed(m.wall())
+		if m.lateInWindow += lateIn(s.late); s.end/modelWindow > m.billedTo/modelWindow {
+			from := m.now
+			if n := len(m.commits); n > 0 {
+				from = max(from, m.commits[n-1].doneAt)
+			}
+			took := time.Duration(float64(m.lateInWindow) * m.perCommitted * float64(time.Second))
+			m.commits, m.lateInWindow = append(m.commits, modelCommit{s.end.Truncate(modelWindow), from + took}), 0
 			m.slowestClose = max(m.slowestClose, m.now-s.end.Truncate(modelWindow))
 		}
 		m.jobs, m.busyUntil, m.billedTo, m.slowestSlice = m.jobs[1:], 0, s.end, max(m.slowestSlice, m.now-s.end)
@@ -214,9 +229,17 @@ func (m *returnModel) bill() {
 		steps += min(events, int(h.sandboxes))
 	}
 	cost := float64(lateIn(s.late))*m.perEvent + float64(steps)*m.perStep
-	m.pace.begin(modelTime(s.end), m.wall())
+	m.pace.begin(modelTime(s.end), uint64(lateIn(s.late)), m.wall())
 	m.billing += cost
 	m.busyUntil = m.now + 1 + time.Duration((cost+m.live*(s.end-m.billedTo).Seconds())*float64(time.Second))
+}
+
+func (m *returnModel) commit() {
+	for _, c := range m.commits {
+		if c.doneAt <= m.now {
+			m.committed = c.end
+		}
+	}
 }
 
 // least is the time that the busier stage needs for the return.
@@ -273,6 +296,23 @@ func TestABillerWhoseClosingIsStuckLetsTheBacklogsLand(t *testing.T) {
 		}
 		if behind != wantBehind {
 			t.Errorf("after %v, %d hosts are behind", until, behind)
+		}
+	}
+}
+
+// The first is about fleet-return twice over, whose biller reads 45 million late events a second and could commit those of a window in 6 s.
+func TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime(t *testing.T) {
+	t.Parallel()
+	for perCommitted, within := range map[float64]time.Duration{13e-9: 90 * time.Second, 26e-9: 150 * time.Second} {
+		r := pacedReturn{cells: 12, hostsEach: 25, cores: 8, away: 12 * time.Hour, rate: 150, sandboxes: 200, live: 0.05, perRead: 22e-9, perEvent: 10e-9, perCommitted: perCommitted}
+		m := r.run(rand.New(rand.NewPCG(1, 2220)), time.Hour)
+		if t.Logf("%v: %v, %v", perCommitted, m.now, m.commits); m.now > within {
+			t.Errorf("with %v s for each event, the return took %v", perCommitted, m.now)
+		}
+		for _, c := range m.commits[2:] { // the first is the measure, and the second may wait for it
+			if c.doneAt-c.end > 4500*time.Millisecond {
+				t.Errorf("with %v s for each event, a window was committed %v after its end", perCommitted, c.doneAt-c.end)
+			}
 		}
 	}
 }

@@ -394,8 +394,10 @@ var bugs = []bug{
 	{"pace: reading takes no time", "biller/cutoff_pace.go", "max(now.Sub(p.begunAt), p.unread)", "now.Sub(p.begunAt)"},
 	{"pace: cells go in any order", "biller/cutoff_pace.go", "return cmp.Compare(a.From, b.From)", "return cmp.Compare(a.Turn, b.Turn)"},
 	{"pace: every cell lands a turn", "biller/cutoff_pace.go", "max(share-c.Used, c.Turn)", "share - c.Used"},
-	{"pace: a window's end finds whole helpings", "biller/cutoff_pace.go", " * p.taper(own.Cutoff)", ""},
+	{"pace: a window's end finds whole helpings", "biller/cutoff_pace.go", "p.taper(own.Cutoff)", "1"},
 	{"pace: a stuck biller holds the watermark", "biller/cutoff_pace.go", "now.Sub(c.movedAt) < stuckAfter", "true"},
+	{"pace: a window has no quota", "biller/cutoff_quota.go", "min(helping, q.events-q.open.events)", "helping"},
+	{"pace: backlogs land during a large close", "biller/cutoff_quota.go", "w.events >= 2*helping", "false"},
 	{"pace: a turn is one block", "store/flow/tether.go", "max(of.Turn(), events)", "events"},
 
 	// The cutoff.
@@ -475,6 +477,8 @@ var byHand = map[string]test{
 	"due: a restored database forgets the setting": {"biller", "TestP7ARestoredOrNewDatabaseClosesAsTheCellsRemember"},
 	"pace: every cell lands a turn":                {"biller", "TestBug4362ManyCellsTakeTurnsWithASlowBiller"},
 	"pace: a stuck biller holds the watermark":     {"biller", "TestABillerWhoseClosingIsStuckLetsTheBacklogsLand"},
+	"pace: a window has no quota":                  {"biller", "TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime"},
+	"pace: backlogs land during a large close":     {"biller", "TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime"},
 	"pace: a turn is one block":                    {"biller", "TestBug5103PassedHostsCatchUpWheneverWaitingWould"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},
