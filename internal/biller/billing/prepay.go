@@ -52,7 +52,6 @@ func (b *Book) payThrough(t *totals, p party, billed, through event.Time) error 
 		unpaid[stripe] = true
 	}
 	return b.workOpenly(&round{window: t.window, totals: t, party: p}, stripes, nanosPerByte*int(b.rates.Bytes()), func(w *worker, stripe int) error {
-		b.rates.Tidy(stripe)
 		w.chargeRates(&b.rates, stripe, nil, micros)
 		unpaid[stripe] = false
 		return nil

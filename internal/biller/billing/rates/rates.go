@@ -51,7 +51,8 @@ type Table struct {
 // stripe has the tenants whose numbers leave one remainder.
 type stripe struct {
 	mu    sync.Mutex
-	rates []Rate // some may have no sandbox
+	rates []Rate
+	idle  int // how many of those have no sandbox
 	tags  tags.Column
 	index ident.Index
 }
@@ -63,7 +64,7 @@ func (s *stripe) bytes() int64 {
 // Bytes is about the memory that the Table takes. It may overlap with any method.
 func (t *Table) Bytes() int64 { return t.bytes.Load() }
 
-// Add adds changes to the rates of one stripe's tenants. Calls may overlap.
+// Add adds changes to the rates of one stripe's tenants. Calls may overlap, but a sandbox is taken out only after it has been added.
 func (t *Table) Add(changes ...Rate) {
 	s := &t.stripes[changes[0].Tenant%lines.Stripes]
 	s.mu.Lock()
@@ -83,6 +84,7 @@ func (t *Table) Add(changes ...Rate) {
 	for i := range changes {
 		s.add(&changes[i])
 	}
+	s.tidy()
 	t.bytes.Add(s.bytes() - before)
 }
 
@@ -95,9 +97,30 @@ func (s *stripe) add(change *Rate) {
 		return
 	}
 	r := &s.rates[number-1]
-	r.Sandboxes += change.Sandboxes
+	if r.Sandboxes == 0 {
+		s.idle--
+	}
+	if r.Sandboxes += change.Sandboxes; r.Sandboxes == 0 {
+		s.idle++
+	}
 	for d, size := range change.Size {
 		r.Size[d] += size
+	}
+}
+
+// tidy drops the rates that have no sandbox, if they are many. An hour's would otherwise leave no room for new sandboxes.
+func (s *stripe) tidy() {
+	const few = 16
+	if s.idle <= len(s.rates)/8+few {
+		return
+	}
+	old, used := s.rates, len(s.rates)-s.idle
+	s.rates, s.tags, s.idle = make([]Rate, 0, used+used/4), s.tags[:0], 0
+	s.index.Reset(used)
+	for i := range old {
+		if old[i].Sandboxes != 0 {
+			s.add(&old[i])
+		}
 	}
 }
 
@@ -114,26 +137,6 @@ func (t *Table) InStripe(number int, wanted *tags.Wanted) iter.Seq[*Rate] {
 }
 
 var everyone = tags.Share(0, 1)
-
-// Tidy drops a stripe's rates that have no sandbox, if they are many.
-func (t *Table) Tidy(number int) {
-	s, used := &t.stripes[number], 0
-	for i := range s.rates {
-		used += min(int(s.rates[i].Sandboxes), 1)
-	}
-	if used >= len(s.rates)-len(s.rates)/8 {
-		return
-	}
-	old, before := s.rates, s.bytes()
-	s.rates, s.tags = make([]Rate, 0, used+used/8), s.tags[:0]
-	s.index.Reset(used)
-	for i := range old {
-		if old[i].Sandboxes != 0 {
-			s.add(&old[i])
-		}
-	}
-	t.bytes.Add(s.bytes() - before)
-}
 
 // Clear drops every rate.
 func (t *Table) Clear() {

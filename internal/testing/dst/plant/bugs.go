@@ -83,6 +83,7 @@ var bugs = []bug{
 	{"lines: a checkpoint leaves out the ledger", "biller/billing/save.go", "!b.totals.ledger.IsEmpty()", "false"},
 	{"lines: a checkpoint keeps prepaid time", "biller/billing/save.go", "b.unfinished(), b.AsOf, b.AsOf)", "b.unfinished(), b.AsOf, max(b.AsOf, b.totals.paidThrough))"},
 	{"lines: a stopped sandbox keeps its rate", "biller/billing/prepay.go", "w.rateClerk.Add(&w.book.rates, rates.Of(sb.Tenant, &sb.Terms, -1))", ""},
+	{"lines: a rate in use is dropped", "biller/billing/rates/rates.go", "old[i].Sandboxes != 0", "old[i].Sandboxes > 1"},
 	{"lines: stowed sandboxes keep their rates", "biller/billing/state/stow.go", "st.HasStowed.Store(true)", ""},
 	{"lines: a prepaid lease never runs out", "biller/billing/advance.go", "!p.Prepaid() || p.Settled() <= w.End", "!p.Prepaid()"},
 	{"lines: a packed sandbox takes renews on other terms", "biller/billing/renew.go", "!bytes.Equal(source, p.ReadRenews(tail))", "bytes.Equal(nil, p.ReadRenews(tail))"},
@@ -481,6 +482,7 @@ var byHand = map[string]test{
 	"pace: backlogs land during a large close":     {"biller", "TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime"},
 	"pace: a turn is one block":                    {"biller", "TestBug5103PassedHostsCatchUpWheneverWaitingWould"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
+	"lines: a rate in use is dropped":              {"biller/billing/rates", "TestBug5680StoppedSandboxesLeaveTheirRatesMemory"},
 	"lines: the directory takes twins for one":     {"biller/core", "TestP9SandboxesWithOneTagAreBilledApart"},
 
 	"transcript: a save drops what later events link to":           {"biller/transcript", "TestASavedBookKeepsOnlyTheFilesOfItsWindow"},
