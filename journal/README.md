@@ -288,6 +288,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1741](1741-passing-pages-are-truncated.md): Passing pages are truncated, since deleting them cost more than writing them.
 - [1742](1742-a-large-close-has-the-machine.md): A large close has the machine and the link, and what stands between it and 2 s.
 - [2120](2120-a-standby-defers-to-work.md): A standby defers to a leader that says it is working.
+- [2240](2240-a-save-stops-no-billing.md): A save is a snapshot, whose shards are copied on write.
+- [2241](2241-a-return-is-saved-and-not-transcribed.md): A return's transcript is given up for a save, which the standby adopts.
 - [2121](2121-adjustments-wait-on-tapes.md): A window's adjustments wait on sorted tapes, and need not fit in memory.
 - [2261](2261-adjustments-on-every-session.md): Every session stages adjustments, and the stream reads only those near its rows.
 - [1930](1930-a-biller-for-100000-hosts.md): A biller for 100,000 hosts, whose garbage collector took over a third of its CPU.

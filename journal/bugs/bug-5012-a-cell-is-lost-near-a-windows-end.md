@@ -12,6 +12,8 @@
 
 **Fix.** A silent cell always asks for a save, which is made as soon as the sealed slices are billed. The window cannot close without that cell anyway.
 
-**Cost.** If the cell comes back during that save, the close waits for it. A large state still takes longer to save than the manual's 5 s.
+**Still open.** A large state takes longer to save than the manual's 5 s. Ten million sandboxes are 1.2 GB, which is 10 s of a 1 Gbit/s link. The transcript cannot stand in for that save: it lacks the amounts of meters, and all but the end of a long window. Keeping the cell's own batches back to the last save would be more bytes still. So only writing every event as it is read would meet 5 s, which [filled the database](bug-3660-transcripts-fill-the-database.md). A biller that is told to stop could also wait for this save and the tail, where it now gives them 5 s. That was not built.
 
-**Test.** `TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd`, with a tail and with none.
+A close no longer waits for that save if the cell comes back ([journal 2240](../2240-a-save-stops-no-billing.md)).
+
+**Test.** `TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd`, with a tail and with none. `TestBug5012ALostCellKeepsWhatWasReadOfItThoughSavingIsSlow` shows what is open.

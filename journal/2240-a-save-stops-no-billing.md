@@ -1,0 +1,55 @@
+# A save stops no billing
+
+**Problem.** `Book.Save` ran in the closing stage. In `big-bill` on separate machines it took 6.5 to 6.9 s for 1.2 GB, and no slice was billed meanwhile. Rules had grown around that to guess whether a save would end before the window did. The closes after a save were also the slower ones: one staged in 1.59 s, where those before it took 1.15 to 1.44.
+
+**Decision.** The closing stage only takes a snapshot, and a goroutine writes it.
+
+| Part of the book | How the snapshot has it |
+| --- | --- |
+| A shard | Copied by whichever comes first, the save or a change. Every change already fetched its shard, so that is where the copy is made. |
+| Copies that wait | In a sixteenth of the book's memory, and beyond that in a scratch file |
+| The open window's lines | Copied at once. At a window's start there are none. |
+| Stopped sandboxes | Archived at once, as before. So the checkpoint is known before its pages are. |
+| Sets | Borrowed, as a preview does |
+
+The save keeps at most a sixty-fourth of `--memory` queued for the database, where it used to spool all of itself. So one rule keeps both its CPU and its writes out of a large close: the state's streams stand still while the folding does, unless the close or a slice needs their pages.
+
+PostgreSQL leaves the pages that a session evicts to the kernel, which writes them after 30 s or at the next checkpoint. A save begins just after a close, so with windows of 30 s that is the next close. The streams now set `backend_flush_after`. **This is reasoned, and was not measured by itself:** our machine's disk is shared with other tests.
+
+## Figures
+
+`BenchmarkFleet/three-distant -sandboxes 3000000`, on four cores of a shared machine, which PostgreSQL used too:
+
+| | Before | After |
+| --- | --- | --- |
+| Billing stopped for each of four saves, s | 1.6 to 2.1 | 0.0002 to 0.033 |
+| The three closes, s | 0.82 to 1.02 | 0.76 to 0.98 |
+| Peak memory, MiB | 2,859 | 2,830 |
+
+At that size a save ends long before the window does, so the closes are alike.
+
+## What was rejected
+
+| Option | Why |
+| --- | --- |
+| Having the slice encode the shards that it comes to | It needs no scratch file, but a last slice would then pay for most of a save. |
+| An undo log for renews | A slice of 5 s renews every sandbox, so it is a third of the book. |
+| Zstandard for the pages | On one page of 5.3 MB it gave 1.80 MB in 29 ms, against 2.17 in 8.6. That is 17% less to write, for about 5 more CPU-seconds in a full save. A transcript's page was 26% shorter, for twice the time. |
+| Deleting `hush.go` and `guardsClose` | The estimates of a save's length went. But previews, merges and subtotals must still keep away from a close, and so must a snapshot in mid-window, which takes back the prepaid time of every line. A long window still needs a save where its transcript begins. |
+
+## What failed
+
+The first seeded test made a directory for each scratch file, and killed the biller every twenty pages. It had not ended after ten minutes.
+
+## What stands in the way
+
+**A restart with no standby** is far from 15 s. `BenchmarkFleet/killed-distant -sandboxes 4000000` closed after 20.3 s on four cores, in one run:
+
+| Step | Seconds |
+| --- | --- |
+| Loading the state | 2.6 |
+| Folding the window again | 4.5 |
+| Its first slice, in which the rules judge every sandbox that was loaded | 6.4 |
+| The other slices, and the commit | 5.8 |
+
+Ten million on eight such cores would take about 25 s. A save that held the packed sandboxes and the rates as they are in memory would remove most of the third step and half of the first, and be about half as long. That is a new format, and was not built.
