@@ -2,7 +2,6 @@ package biller
 
 import (
 	"context"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
@@ -25,7 +24,7 @@ func (w *writer) storedProgress() *transcript.Progress {
 		if p := w.poured[0].Progress; p != nil && p.From <= event.Time(w.keptThrough.Load()) {
 			w.progress = p
 		}
-		w.poured = slices.Delete(w.poured, 0, 1)
+		w.poured[0], w.poured = pouredProgress{}, w.poured[1:]
 	}
 	return w.progress
 }

@@ -59,6 +59,16 @@ func TestTheStreamsTellOfAWindowsTranscriptUntilItIsCommitted(t *testing.T) {
 	}
 }
 
+func TestBug5660AStandbyKeepsNothingOfItsEmptyPours(t *testing.T) {
+	w := &writer{biller: &biller{Config: Config{Memory: DefaultMemory}}, ctx: t.Context(), changed: make(chan struct{})}
+	for range 1000 {
+		w.addTranscript(nil, nil)
+	}
+	if len(w.poured) > 0 {
+		t.Errorf("a takeover has %d to go through", len(w.poured))
+	}
+}
+
 // inSteps has a cell give all its events, and then some watermarks.
 func inSteps(c *fakeCell, watermarks ...event.Time) *fakeCell {
 	var sealed []cell.Manifest

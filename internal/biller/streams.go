@@ -192,6 +192,9 @@ func (w *writer) gather(batch []*queuedPage) (pages []history.Page, err error) {
 
 // addTranscript queues some pages. The progress, which may be nil, holds once they are stored.
 func (w *writer) addTranscript(pages []history.Page, progress *transcript.Progress) {
+	if len(pages) == 0 && progress == nil { // as each time in a standby, which has no streams to take it
+		return
+	}
 	w.mu.Lock()
 	room := w.stagedBytes() - w.transcript.inMemory
 	w.mu.Unlock()
