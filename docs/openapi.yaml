@@ -483,7 +483,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Level"}
         - {$ref: "#/components/parameters/Owner"}
-        - {name: room, in: query, description: How many events of those backlogs may lie beyond the cursor., schema: {type: integer, minimum: 0, default: 1048576}}
+        - {name: room, in: query, description: How many events of those backlogs may lie beyond the cursor. The default is 1048576., schema: {type: integer, minimum: 0}}
       requestBody:
         content:
           application/json:

@@ -230,7 +230,9 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	}
 	c.call(replica, "GET /v1/events?cursor=junk", "", 400)
 	c.call(replica, "PUT /v1/readers/billing", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 200)
-	c.call(replica, "PUT /v1/readers/billing/progress", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 204)
+	c.call(replica, "PUT /v1/readers/billing/progress", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 200)
+	c.call(replica, "PUT /v1/readers/billing/progress?room=0", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 200)
+	c.call(replica, "PUT /v1/readers/billing/progress?room=-1", fmt.Sprintf(`{"cursor":%q}`, page["cursor"]), 400)
 	c.call(replica, "GET /v1/readers", "", 200)
 	life := testkit.Must(cell.ParseCursor(page["cursor"].(string))).Life
 	c.call(replica, "POST /v1/names", fmt.Sprintf(`{"life":"%d","events":[]}`, life), 200)
