@@ -12,7 +12,7 @@ const (
 	ThirdLevel = 3
 	// FourthLevel adds numbered blocks, lets a stop outlast a resize in billing, and lets replicas go on without a missing clock after a power cut.
 	// It also lets a change of `tally --close-at` take back another, and a recovery record which cuts it has lost.
-	// It also has a journal save a note for each untracked sandbox that a reboot has ended.
+	// It also has a journal save a note for each untracked sandbox that a reboot has ended, or a suspension has paused.
 	FourthLevel = 4
 	// HighestLevel is the highest level that this release understands. New cells begin there.
 	HighestLevel = FourthLevel

@@ -144,7 +144,7 @@ type Event struct {
 	Guessed bool
 	// Down is on a sandbox's first take, renew or stop after a reboot that ended it, and is when the machine went down.
 	// The sandbox's event before this one covers no time after that. A run that a tracker renews has a Boot instead.
-	// From level 4 it is also on the Missing note that a journal saves if no such event comes.
+	// From level 4 it is also on the Missing note that a journal saves if no such event comes, and on its Sign after a suspension.
 	Down Time
 }
 

@@ -92,8 +92,8 @@ func (s *Shape) CheckType(t Type) error {
 		return fmt.Errorf(`"sizes" is for a claim, wake, adopt or renew, and this event's type is %s`, t)
 	case s.Note != 0 && t != Note:
 		return fmt.Errorf(`"note" is for the type note, and this event's type is %s`, t)
-	case s.Down != Unset && !t.IsLifecycle() && s.Note != Missing:
-		return fmt.Errorf(`"down" is for a take, renew, stop or missing note, and this event's type is %s`, t)
+	case s.Down != Unset && !t.IsLifecycle() && s.Note != Missing && s.Note != Sign:
+		return fmt.Errorf(`"down" is for a take, renew, stop, sign or missing note, and this event's type is %s`, t)
 	case t == Usage:
 		return s.checkUsage()
 	case t == Note:

@@ -41,6 +41,7 @@ const (
 	// Heard says that the change named in Event.Change was still the last known one at the note's time.
 	Heard NoteKind = iota + 1
 	// Sign says that the host was still up at the note's time, and knew of no stop of the sandbox.
+	// With Event.Down, the journal says that the machine had been suspended since then.
 	Sign
 	// Missing says that the daemon could not find the sandbox at the note's time. With Event.Down, the journal says that a reboot has ended it.
 	Missing

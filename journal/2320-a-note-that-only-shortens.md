@@ -19,3 +19,11 @@
 **Checked on real processes,** in a model-run fuzzer with three hosts, 120 sandboxes and three reboots to a seed. Sandboxes outlived their agents, moved, were claimed elsewhere, and had late, undated, assumed or no stops, while the biller was killed. Without the note, 26 of one seed's 120 bills were wrong. With it, none of 720 was, to within the agent's last sign of life. Two kinds of history were first taken out of the comparison, as the note has no part in them: a daemon that dates a stop at a time when its sandbox had moved or still ran, and the one below.
 
 **What is left.** A sandbox may outlive its agent, be adopted elsewhere, and return to its old host with no stop there. That take has `down`, which cuts the time between the agent's death and the adopt. It is marked, as in 0.6.0, and a dated stop avoids it.
+
+## Suspensions
+
+[Bug 3305](bugs/bug-3305-a-suspension-was-charged-in-silence.md) needs the same kind of event, with a second bound. A `sign` with `down` spans the suspension, and is taken out before the other rules too.
+
+- **Leases stand still.** Freeing the span is not enough. After an hour's sleep, a lease of 30 s would have lapsed, and the time from the resumption to the next renew would be free. So this note, unlike a reboot's, can raise a bill, by no more than the rest of one lease.
+- **The length is exact, and the place is not.** The kernel counts the time asleep, and the journal puts it at its last look, up to half a second early. That changes an amount only if a take or stop is dated in that half second.
+- **A wrong guess.** A first version took any rise of that count for a suspension. A test's clock then gave one with no length, whose note was due for ever. A note now always settles its suspension, and a rise that does not fit between two looks is none. Looking for the same mistake in a reboot's note found bug 5720.

@@ -11,8 +11,8 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // billOf returns what the rules charge a sandbox, and whether they list it.
@@ -246,21 +246,104 @@ func TestBug5033AnUptimeOfTheLastBootOutweighsAQuickReboot(t *testing.T) {
 	}
 }
 
+// passAwake is pass for a machine that has slept.
+func (r *rig) passAwake(d time.Duration) {
+	r.elapse(d)
+	r.must(r.Settle(stamp.CellTime{Time: r.now.Wall}, stamp.ShiftLimits{}, r.now))
+	r.do(r.NextMark(r.now))
+	r.Advance(r.now)
+}
+
+// suspend has the machine sleep, some time after the journal's last look.
+func (r *rig) suspend(after, d time.Duration) {
+	r.NoteAlive(r.now)
+	r.elapse(after + d)
+	r.now.Suspended += d
+}
+
+// saveAwake does what a producer does for an append.
+func (r *rig) saveAwake(events ...event.Event) {
+	for tries := 0; r.HasSlept(r.now); tries++ {
+		if tries > 3 {
+			r.t.Fatalf("the notes never end: %+v", r.SuspensionNotes(r.now))
+		}
+		notes := r.SuspensionNotes(r.now)
+		_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, notes, make([]dedupe.Saved, len(notes)), r.now)
+		r.must(err)
+		r.Flush()
+	}
+	if len(events) > 0 {
+		r.save(events...)
+	}
+}
+
+// Sandboxes renew in time, by a clock that stands still in a suspension. Some die in a power cut.
 func TestBug3305ASuspensionIsFreeWithNoTracker(t *testing.T) {
+	for seed := range uint64(100) {
+		r, random := newLevelled(t, cell.HighestLevel), rand.New(rand.NewPCG(seed, 0))
+		leases := map[string]time.Duration{"leased": 30 * time.Second, "unleased": 0}
+		var ran time.Duration
+		say := func(kind event.Type) {
+			for _, name := range []string{"leased", "unleased"} {
+				r.saveAwake(plainEvent(kind, name, leases[name]))
+			}
+		}
+		say(event.Claim)
+		for range 6 {
+			for range random.IntN(3) {
+				up, unseen := time.Duration(1+random.IntN(5))*time.Second, time.Duration(random.IntN(500))*time.Millisecond
+				r.passAwake(up)
+				r.suspend(unseen, []time.Duration{time.Second, 10 * time.Second, 2 * time.Hour}[random.IntN(3)])
+				r.elapse(time.Second)
+				r.NoteAlive(r.now)
+				if ran += up + unseen + time.Second; random.IntN(3) == 0 {
+					r.saveAwake()
+					r.must(r.Trim(r.now))
+					r.disk.Kill()
+					r.reopen()
+					r.passAwake(0)
+				}
+			}
+			r.elapse(2 * time.Second)
+			ran += 2 * time.Second
+			say(event.Renew)
+		}
+		r.suspend(0, time.Hour)
+		if seed%2 == 0 {
+			r.elapse(time.Second)
+			say(event.Reap)
+		} else {
+			r.saveAwake()
+			r.elapse(time.Second)
+			r.rebootAfter(func() { r.now.Suspended = 0 })
+			r.sayFarewells(FarewellWait)
+		}
+		for name := range leases {
+			if got, listed := r.billOf(name); got != ran+time.Second || listed {
+				t.Fatalf("seed %d: %v of %s are charged as %v; listed: %v", seed, ran+time.Second, name, got, listed)
+			}
+		}
+	}
+}
+
+func TestBug3305ASuspensionThatNoJournalSawIsFreeAndMarked(t *testing.T) {
 	r := newLevelled(t, cell.HighestLevel)
 	r.save(plainEvent(event.Claim, "s", time.Minute))
-	r.pass(2 * time.Second)
-	r.NoteAlive(r.now)
-	r.elapse(10 * time.Second)
-	r.now.Suspended = 10 * time.Second
-	r.NoteAlive(r.now)
-	r.elapse(2 * time.Second)
-	r.save(plainEvent(event.Reap, "s", 0))
-	var wrong error
-	if charged, _ := r.billOf("s"); charged != 4*time.Second {
-		wrong = fmt.Errorf("4s are charged as %v", charged)
-	}
-	testkit.KnownBug(t, 3305, wrong)
+	r.must(r.Close())
+	r.elapse(20*time.Second + time.Hour)
+	r.now.Suspended = time.Hour
+	r.reopen()
+	r.passAwake(0)
+	r.saveAwake(plainEvent(event.Reap, "s", 0))
+	r.wantBill("s", 20*time.Second, true)
+}
+
+func TestBug3305ACellAtLevel3GetsAMarkAndNoNote(t *testing.T) {
+	r := newLevelled(t, cell.ThirdLevel)
+	r.save(plainEvent(event.Claim, "s", time.Minute))
+	r.suspend(0, 10*time.Second)
+	r.saveAwake(plainEvent(event.Reap, "s", 0))
+	r.wantBill("s", 10*time.Second, true)
 }
 
 func TestBug5036ATimeThatASlowClockShowedInAnAbsenceIsMarked(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 	// After farewellDoubtWait the sandbox is marked too, since it may have outlived the journal's last sign of life.
 	farewellDoubtWait = 5 * time.Minute
 
-	farewellsPerAppend = 2048
+	notesPerAppend = 2048
 )
 
 // Farewells returns some of the notes that are due in a journal that has been open for some time.
@@ -33,7 +33,7 @@ func (j *Journal) Farewells(open time.Duration, now clock.Now) (notes Slice) {
 	}
 	// A note must follow the event that it bears on, which may be dated ahead. A copy's original may have run on.
 	wanted := func(ended event.Time) bool { return ended < present && !j.mayHaveOutlived(ended) }
-	for _, s := range j.sandboxes.Untold(stage, farewellsPerAppend, wanted) {
+	for _, s := range j.sandboxes.Untold(stage, notesPerAppend, wanted) {
 		notes = append(notes, event.Event{
 			Type: event.Note, Note: event.Missing, Tracked: true, Tenant: s.Tenant, Sandbox: s.Sandbox, Down: s.Ended, Guessed: s.Told > 0,
 		})

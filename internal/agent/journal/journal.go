@@ -160,6 +160,8 @@ type Journal struct {
 	sealing bool
 	// reaping is true during ReapAll, whose events may pass the byte budget.
 	reaping bool
+	// suspendedAtScan is clock.Now.Suspended when SuspensionNotes last found nothing to say.
+	suspendedAtScan time.Duration
 
 	// queue lists the commits that have not ended, oldest first. Only the first can be being written.
 	queue []*Commit

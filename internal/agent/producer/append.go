@@ -102,6 +102,10 @@ func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events jo
 	func() {
 		defer p.mu.Unlock()
 		now := p.cfg.Clock.Now()
+		if mayPause && p.saysFarewells && p.journal.HasSlept(now) {
+			err = errSlept
+			return
+		}
 		if mayPause && p.shipper.PausesAppends(now) {
 			err = errPaused
 			return

@@ -35,7 +35,11 @@ func (e *notLanded) WaitLonger(ctx context.Context) ([]Saved, error) {
 // appendWhenReady is appendOnce, after any short wait that the mode of acknowledgement calls for.
 func (p *Producer) appendWhenReady(ctx context.Context, call *journal.Call, events journal.Events) ([]Saved, error) {
 	saved, err := p.appendOnce(ctx, call, events, true)
-	if errors.Is(err, errPaused) {
+	if errors.Is(err, errSlept) {
+		p.noteSuspensions(ctx)
+		saved, err = p.appendOnce(ctx, call, events, true)
+	}
+	if errors.Is(err, errPaused) || errors.Is(err, errSlept) { // an event that has to go without its note is marked
 		p.within(ctx, shipper.LongestAckPause, func() bool { return !p.shipper.PausesAppends(p.cfg.Clock.Now()) })
 		saved, err = p.appendOnce(ctx, call, events, false)
 	}

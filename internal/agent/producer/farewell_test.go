@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,4 +67,35 @@ func TestBug5034AProducerTellsTheCellOfASandboxThatARebootHasEnded(t *testing.T)
 	if page := c.pageAt(3); strings.Contains(page, `"note"`) {
 		t.Errorf("a reader of level 3 gets %s", page)
 	}
+}
+
+// sleepingClock is the system's clock, and takes some of the time that has passed for a suspension.
+type sleepingClock struct {
+	clock.System
+	slept atomic.Int64
+}
+
+func (c *sleepingClock) Now() clock.Now {
+	now := c.System.Now()
+	now.Suspended = time.Duration(c.slept.Load())
+	return now
+}
+
+func TestBug3305AnAppendGoesBehindTheNotesOfASuspension(t *testing.T) {
+	t.Parallel()
+	const slept = 100 * time.Millisecond
+	c, machine := startCell(t), new(sleepingClock)
+	cfg := c.config(memdisk.New(1), false)
+	cfg.Clock = machine
+	p := c.open(cfg)
+	p.SayFarewells()
+	began := testkit.Must(p.Append(c.ctx, []event.Event{claimForAnHour("s")}))[0].Time
+	p.locked(func() { // so that nothing else looks at the clocks meanwhile
+		time.Sleep(slept)
+		p.journal.NoteAlive(machine.Now())
+		time.Sleep(2 * slept)
+		machine.slept.Store(int64(slept))
+	})
+	ended := testkit.Must(p.Append(c.ctx, []event.Event{{Type: event.Reap, Tenant: "t", Sandbox: "s"}}))[0].Time
+	c.eventually("the suspension is free", func() bool { return c.billed() == ended.Sub(began)-slept })
 }

@@ -23,8 +23,8 @@ import (
 const (
 	// maxStretches bounds a table. A time in a stretch that has been forgotten counts as unwatched.
 	maxStretches = 64
-	// leastSuspension is above the error of the clocks' readings, and below the time that a machine takes to suspend.
-	leastSuspension = 10 * time.Millisecond
+	// LeastSuspension is above the error of the clocks' readings, and below the time that a machine takes to suspend.
+	LeastSuspension = 10 * time.Millisecond
 	// Reach is how long before the first look after a break a caller may have read a time that is in the new stretch.
 	Reach = time.Second
 	// jitter allows for the rounding of a time to a reading of the boot-time clock.
@@ -120,7 +120,7 @@ func (s *Stretch) successor(look Look, maxSkew time.Duration) (next Stretch, bro
 		return firstOfKernel(look), true
 	case s.left:
 		return begin(look, look.Uptime), true
-	case suspended > leastSuspension:
+	case suspended > LeastSuspension:
 		// The suspension ended no earlier than awake before this look, and began no later than suspended before it.
 		awake := max(look.Uptime-s.To-suspended, 0)
 		return begin(look, look.Uptime-max(min(awake, suspended-2*jitter, Reach), 0)), true
@@ -136,7 +136,7 @@ func (s *Stretch) successor(look Look, maxSkew time.Duration) (next Stretch, bro
 
 // firstOfKernel returns the stretch of the first look at a kernel's boot. A suspension before that look has no known time.
 func firstOfKernel(look Look) Stretch {
-	if look.Suspended > leastSuspension {
+	if look.Suspended > LeastSuspension {
 		return begin(look, max(look.Uptime-Reach, 1))
 	}
 	return begin(look, 0)

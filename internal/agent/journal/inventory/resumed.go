@@ -62,13 +62,14 @@ func (s *List) MayHaveRunOn(placed *event.Event) bool {
 	return s.ExitOf(running.NameOf(placed)).Fate == 0
 }
 
-// SpansSuspension reports whether an untracked event is its running sandbox's first after a suspension that began at a time.
-// The suspension is then charged. A Down would also cut all that the sandbox has run since.
+// SpansSuspension reports whether an untracked event is its running sandbox's first after a suspension that began at a time,
+// with no note of it. The suspension is then charged. A Down would also cut all that the sandbox has run since.
 func (s *List) SpansSuspension(placed *event.Event, began event.Time) bool {
 	if began == event.Unset || placed.Tracked || !placed.Type.IsLifecycle() || retime.Billed(placed) <= began {
 		return false
 	}
-	return s.Covers(running.NameOf(placed), began) && !s.HasLater(running.NameOf(placed), began)
+	name := running.NameOf(placed)
+	return s.Covers(name, began) && !s.HasLater(name, began) && s.Slept(name) <= began
 }
 
 // IsFirst reports whether the list has no trace of an event's sandbox, counting the earlier events that it was asked about.

@@ -178,6 +178,7 @@ type entry struct {
 	boot               event.Time // see Source
 	stray              event.Time // see Turn
 	leaseEnds          event.Time // see Exit
+	slept              event.Time // see Slept
 	overtaking         Renewal    // see Overtaken
 	raised             Raised
 	resumed            Resumption
@@ -499,7 +500,9 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			given, moves = moves[0].Reported, moves[1:]
 		}
 		if !c.Types[i].IsLifecycle() {
-			if note := &c.Shapes[ref]; note.Down != event.Unset {
+			if note := &c.Shapes[ref]; note.Down != event.Unset && note.Note == event.Sign {
+				t.noteSlept(Name{note.Tenant, note.Sandbox}, max(placed, note.Down+1))
+			} else if note.Down != event.Unset {
 				t.noteTold(Name{note.Tenant, note.Sandbox}, note.Down)
 			}
 			continue

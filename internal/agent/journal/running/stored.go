@@ -28,6 +28,7 @@ type Stored struct {
 	Exit        Exit       `json:"exit,omitzero"`
 	Resumed     Resumption `json:"resumed,omitzero"`
 	Told        Told       `json:"told,omitzero"`
+	Slept       event.Time `json:"slept,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -44,7 +45,7 @@ func (t *Table) Store(live bool) iter.Seq[*Stored] {
 			s = Stored{
 				Sandbox: e.sandbox(), Raised: e.raised, Turned: e.turned, Twice: e.twice, Slow: e.slow, Stray: e.stray, Spell: e.spell, Boot: int64(e.boot),
 				Overtaking: e.overtaking, ThisBoot: e.thisBoot, Run: e.turn().Run,
-				LeaseAtMost: e.leaseAtMost, Changed: e.changed, TurnSum: e.turnSum, Unclaimed: e.unclaimed, Exit: e.exit(), Resumed: e.resumed, Told: e.told,
+				LeaseAtMost: e.leaseAtMost, Changed: e.changed, TurnSum: e.turnSum, Unclaimed: e.unclaimed, Exit: e.exit(), Resumed: e.resumed, Told: e.told, Slept: e.slept,
 			}
 			if !yield(&s) {
 				return
@@ -70,7 +71,7 @@ func (t *Table) restoreEntry(e *entry, s *Stored) {
 	e.last, _ = event.ParseType(s.LastEvent) // Store gave it
 	e.live = e.last.Valid() && !Stops(e.last)
 	e.Time, e.Ended, e.EndedIn, e.raised, e.told = s.Time, s.Ended, s.EndedIn, s.Raised, s.Told
-	e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
+	e.turned, e.twice, e.slow, e.stray, e.slept = s.Turned, s.Twice, s.Slow, s.Stray, s.Slept
 	e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
 	e.began, e.runThisBoot = s.Run.Began, s.Run.ThisBoot
 	if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {

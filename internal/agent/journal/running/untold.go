@@ -27,7 +27,7 @@ type Untold struct {
 // isUntold reports whether the entry is such a sandbox, and has yet to reach a stage.
 func (e *entry) isUntold(stage Told) bool {
 	return e.Ended != event.Unset && e.told < stage && e.EndedIn == event.Unset && e.raised == Raised{} &&
-		!e.tracked && !e.unclaimed && e.coveredAt(e.Ended)
+		!e.tracked && !e.unclaimed && e.mayBeCoveredAt(e.Ended)
 }
 
 // Untold returns up to so many sandboxes that have yet to reach a stage, and whose ends are wanted.

@@ -198,6 +198,26 @@ func (s *Clocks) LastSuspension() event.Time {
 	return event.Unset
 }
 
+// Suspension is a time for which the machine slept. Its length is exact, and it is taken to begin at the last look before it.
+type Suspension struct {
+	Down, Up event.Time
+	Unsure   bool // it can have been over the skew later, as if no journal was open then
+}
+
+// Suspensions lists those of this boot that the journal can date, oldest first.
+func (s *Clocks) Suspensions() (all []Suspension) {
+	for i := len(s.Boots) - 1; i > 0 && s.Boots[i-1].KernelID == s.bootID && s.Boots[i].KernelID == s.bootID; i-- {
+		before, after := &s.Boots[i-1], &s.Boots[i]
+		unseen, down := after.Seen-before.To, s.downOf(i-1)
+		// A stretch that was worked out anew lacks the earlier suspensions, which then seem not to fit between the two looks.
+		if slept := after.Suspended - before.Suspended; slept > boots.LeastSuspension && slept <= unseen+boots.LeastSuspension && down != event.Unset {
+			all = append(all, Suspension{down, down.Add(min(slept, unseen)), unseen-slept > s.maxSkew})
+		}
+	}
+	slices.Reverse(all)
+	return all
+}
+
 // Breaks lists those between the latest stretches, as far back as the walls can date them.
 func (s *Clocks) Breaks() []Break {
 	var all []Break

@@ -49,13 +49,18 @@ func GenerateReboots(seed uint64) History {
 	return h
 }
 
-// GenerateSilentReboots adds reboots' notes to another kind of history.
+// GenerateSilentReboots adds reboots' notes to another kind of history. For every other seed, most of those are suspensions' instead.
 func GenerateSilentReboots(seed uint64) History {
-	r := rand.New(rand.NewPCG(seed, 53))
+	r, kinds := rand.New(rand.NewPCG(seed, 53)), rand.New(rand.NewPCG(seed, 54))
 	h := pick(r, Generate, GenerateLives, GenerateMoves, GenerateReuses, GenerateImages, GenerateReboots, GenerateReboots, GenerateTracked)(seed)
 	for i := range h.Journals {
 		h.Journals[i].Level2From, h.Journals[i].Level3From, h.Journals[i].Level4From = 1, 1, 1
 		h.Journals[i].Events = withRebootsNotes(r, h.Journals[i].Events, pick(r, 0.03, 0.3))
+		for k := range h.Journals[i].Events {
+			if e := &h.Journals[i].Events[k]; seed%2 == 1 && e.Type == event.Note && e.Down != event.Unset && kinds.IntN(4) > 0 {
+				e.Note = event.Sign
+			}
+		}
 	}
 	return h
 }

@@ -84,6 +84,15 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=600; a 65 missing boot=B down=2; b 4 adopt; b 10 reap", 10, 0},
 	{"a 0 claim lease=600; a 65 missing boot=B down=2; b 100 adopt; b 110 reap", 12, 0},
 	{"a 65 missing boot=B down=2; b 0 claim lease=600; b 100 reap", 100, 0},
+	// A suspension's note frees its time, and leases stand still in it.
+	{"a 0 claim lease=60; a 12 sign boot=B down=2; a 14 reap", 4, 0},
+	{"a 0 claim lease=30; a 3602 sign boot=B down=2; a 3610 renew; a 3611 reap", 11, 0},
+	{"a 0 claim lease=30; a 3602 sign boot=B down=2", 30, 0},
+	{"a 0 claim lease=30; a 102 sign boot=B down=2; a 205 sign boot=C down=105; a 205 sign boot=C down=105; a 210 reap", 10, 0},
+	{"a 0 claim lease=30; a 140 sign boot=B down=40; a 150 reap", 30, 0},
+	{"a 0 claim lease=30; a 102 sign boot=B down=2; a 300 missing boot=C down=110", 10, 0},
+	{"a 0 claim lease=30; a 102 sign boot=B down=2; b 50 claim lease=600; b 60 reap", 12, 0},
+	{"a 0 claim lease=600; b 1 adopt; a 102 sign boot=B down=2; a 103 reap; b 200 reap", 200, 0},
 	// The histories that the undone fixes of bug 5034 misbilled: a move and a stop, and then 5580, 5581 and 5582.
 	{"a 0 claim lease=600; b 2 adopt; b 4 reap; a 65 missing boot=B down=5.3", 4, 0},
 	{"a 0 claim lease=600; b 2 adopt; a 15 missing boot=B down=4.5; a 4.5 reap assumed at=16; b 27 reap", 27, 0},

@@ -19,13 +19,13 @@ type crowd struct {
 	*rand.Rand
 	cells int
 	seq   event.Seq
-	notes bool // whether it makes reboots' notes too
+	notes bool // whether it makes journals' notes too
 }
 
 // withNotes marks the seeds of such crowds.
 const withNotes = 1 << 32
 
-// bothWays yields so many seeds with no reboots' notes, and as many with.
+// bothWays yields so many seeds with no such notes, and as many with.
 func bothWays(count uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for seed := uint64(0); seed < count && yield(seed) && yield(seed|withNotes); seed++ {
@@ -33,7 +33,7 @@ func bothWays(count uint64) iter.Seq[uint64] {
 	}
 }
 
-// noted adds a reboot's note after some of the steps. Most are by that step's host.
+// noted adds a note of a reboot or suspension after some of the steps. Most are by that step's host.
 func (c *crowd) noted(steps []Step) []Step {
 	for _, s := range slices.Clone(steps) {
 		if !c.notes || c.IntN(4) > 0 {
@@ -41,7 +41,7 @@ func (c *crowd) noted(steps []Step) []Step {
 		}
 		down := s.Place + c.wait() - 1
 		note := c.step(pick(c.Rand, int(s.Host), int(s.Host), c.IntN(3*c.cells)), event.Note, down+c.wait())
-		note.Terms, note.Boot, note.Marks, note.Down = Terms{}, Unwatched, Marks(event.Missing), down
+		note.Terms, note.Boot, note.Marks, note.Down = Terms{}, Unwatched, Marks(pick(c.Rand, event.Missing, event.Sign)), down
 		steps = append(steps, note)
 	}
 	return steps
@@ -118,7 +118,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 				news = append(news, c.anything(at))
 			}
 			news = c.noted(news)
-			if v := j.Bill(slices.Concat(kept, news)); v.NeedsPast || v.MayRepeat && b.Open {
+			if v := j.Bill(slices.Concat(kept, news)); v.NeedsPast || v.MayRepeat && b.Open || v.Altered < b.Horizon {
 				continue
 			}
 			compared++

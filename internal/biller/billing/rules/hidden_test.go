@@ -75,7 +75,7 @@ func TestP9HiddenRenewsChangeNoVerdictThatIsCalledExact(t *testing.T) {
 			s := pick(r, single[len(single)-1], single[r.IntN(len(single))])
 			at := s.Place + event.Time(r.IntN(20))*Slack/10
 			note := Step{Kind: event.Note, Place: at, Before: at, Until: at, Down: (s.Place + at) / 2, Host: s.Host, Epoch: event.Epoch(2 + i), Seq: 1, LastSeq: 1}
-			note.Boot, note.Marks = Unwatched, Marks(event.Missing)
+			note.Boot, note.Marks = Unwatched, Marks(pick(r, event.Missing, event.Sign))
 			single, steps, places = append(single, note), append(steps, note), append(places, []event.Time{at})
 		}
 		each, together := Judge{Hosts: hostInTwoCells}, Judge{Hosts: hostInTwoCells}

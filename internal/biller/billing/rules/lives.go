@@ -91,7 +91,7 @@ func (j *Judge) endOf(steps []Step) (lives Lives, ended bool) {
 		}
 		lives.Horizon = max(lives.Horizon, stay.To+margin)
 		if open || stop != nil && (stop.step.Flags&Assumed != 0 || stop.step.MayBeAssumed(j.Unlabelled)) {
-			lives.Leases = max(lives.Leases, last.place+last.terms.Reach()+margin)
+			lives.Leases = max(lives.Leases, j.expiryOf(last)+margin)
 		}
 		if open && !j.isCalm(stay) {
 			lives.Leases = event.MaxTime

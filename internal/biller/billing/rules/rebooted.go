@@ -6,26 +6,27 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// A reboot's note is no event for any rule but the last part of rule 5. It can only shorten one cover.
+// A journal's own notes are no events for any rule but the last parts of rule 5. A reboot's can only shorten one cover.
+// For a suspension's, see paused.go.
 
-// rebooted is such a note, and the point that it bears on.
+// rebooted is a reboot's note, and the point that it bears on.
 type rebooted struct {
 	step *Step
 	part uint8
 	note *Step
 }
 
-func (s *Step) isRebootsNote() bool { return s.Kind == event.Note && s.Down != event.Unset }
+func (s *Step) isJournalsNote() bool { return s.Kind == event.Note && s.Down != event.Unset }
 
-// takeRebootsNotes moves those notes from the points to j.rebooted.
-func (j *Judge) takeRebootsNotes() {
-	first := slices.IndexFunc(j.points, func(p point) bool { return p.step.isRebootsNote() })
+// takeJournalsNotes moves the notes of reboots and suspensions from the points to j.rebooted and j.pauses.
+func (j *Judge) takeJournalsNotes() {
+	first := slices.IndexFunc(j.points, func(p point) bool { return p.step.isJournalsNote() })
 	if first < 0 {
 		return
 	}
 	kept := j.points[:first]
 	for _, p := range j.points[first:] {
-		if !p.step.isRebootsNote() {
+		if !p.step.isJournalsNote() {
 			kept = append(kept, p)
 			continue
 		}
@@ -36,8 +37,12 @@ func (j *Judge) takeRebootsNotes() {
 		}
 		if at < 0 {
 			j.needLives()
-		} else if last := &kept[at]; !last.tracked() && last.place <= p.step.Down {
-			j.rebooted = append(j.rebooted, rebooted{last.step, last.part, p.step})
+		}
+		switch {
+		case p.step.Marks.Note() == event.Sign:
+			j.addPause(&p)
+		case at >= 0 && !kept[at].tracked() && kept[at].place <= p.step.Down:
+			j.rebooted = append(j.rebooted, rebooted{kept[at].step, kept[at].part, p.step})
 		}
 	}
 	j.points = kept
@@ -46,7 +51,7 @@ func (j *Judge) takeRebootsNotes() {
 // endByNote takes the end of the cover of a take or renew, and returns what a note leaves of it.
 func (j *Judge) endByNote(i int32, end event.Time, ending Ending) (event.Time, Ending) {
 	p := &j.points[i]
-	if p.next != none && (p.hides() || !p.terms.Leased() || j.points[p.next].place <= p.place+p.terms.Lease) {
+	if p.next != none && (p.hides() || !p.terms.Leased() || j.points[p.next].place <= j.expiryOf(p)) {
 		return end, ending // rule 4 has given it
 	}
 	at := slices.IndexFunc(j.rebooted, func(r rebooted) bool { return r.step == p.step && r.part == p.part })

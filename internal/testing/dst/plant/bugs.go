@@ -3,6 +3,8 @@ package main
 var bugs = []bug{
 	// Reboots of a host with no tracker. Each is caught by the seeded test of outages.
 	{"down: no event says when the machine went down", "agent/journal/placing/stops.go", "placed.Down = pl.list.DownFor", "_ = pl.list.DownFor"},
+	{"notes: a suspension's note may reach into what has been put away", "biller/billing/rules/paused.go", "j.Altered = min(j.Altered, from)", ""},
+	{"notes: a lease runs on in a suspension", "biller/billing/rules/paused.go", "expiry += to - from", ""},
 	{"down: a late event's new end is never told", "agent/journal/running/end.go", "e.told = 0", ""},
 	{"notes: a reboot's note needs no archived stay", "biller/billing/rules/rebooted.go", "j.needLives()", ""},
 	{"notes: a reboot's note outweighs a later renew", "biller/billing/rules/rebooted.go", "if p.next != none && (", "if false && ("},
@@ -536,8 +538,6 @@ var byHand = map[string]test{
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
 
 	"down: a late event's new end is never told":      {"agent/journal", "TestBug5034OnlyTimeThatIsKnownToHaveRunIsCharged"},
-	"notes: a reboot's note needs no archived stay":   {"biller/core", "TestBug5034BillsWithRebootsNotesAreThoseOfTheNaiveRules"},
-	"notes: a reboot's note outweighs a later renew":  {"biller/core", "TestBug5034BillsWithRebootsNotesAreThoseOfTheNaiveRules"},
 	"down: a start forgets which boot a record is of": {"agent/journal", "TestBug3761AContainerBillsAsAMachineThatReboots"},
 	"copies: the ledger forgets a fork":               {"agent/shipper", "TestBug2361ADamagedCopyOfAForkedRunStalls"},
 	"copies: a dropped original counts as gone":       {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},

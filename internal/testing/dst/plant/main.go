@@ -82,6 +82,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "lives:") {
 		t, ok = test{"biller/core", "TestBug67EndedLivesAreReadForTheEventsThatNeedThem"}, true
 	}
+	if strings.HasPrefix(b.name, "notes:") {
+		t, ok = test{"biller/core", "TestBug5034BillsWithRebootsNotesAreThoseOfTheNaiveRules"}, true
+	}
 	if strings.HasPrefix(b.name, "reboots:") {
 		t, ok = test{"biller/core", "TestP9BillsAcrossRebootsAreThoseOfTheNaiveRules"}, true
 	}
