@@ -202,9 +202,10 @@ func TestBug5112SandboxesThatARebootEndedMakeRoom(t *testing.T) {
 		t.Errorf("the new sandbox is not among the %d that are listed", len(listed))
 	}
 	r.save(dated(plainEvent(event.Renew, "0", 0), began)) // it is forgotten, and is listed again with the same end
-	if notes := r.sayFarewells(FarewellWait); notes < len(claims) || notes > len(claims)+1 {
+	if notes := r.sayFarewells(FarewellWait); notes != len(claims) {
 		t.Errorf("%d notes are saved", notes)
 	}
+	r.wantBill("0", 2*time.Second, true) // as any first renew of a sandbox that the table has forgotten
 	r.wantBill("1", 2*time.Second, false)
 	r.wantBill("99999", 2*time.Second, false)
 }
