@@ -383,7 +383,7 @@ var bugs = []bug{
 
 	// Events of level 2.
 	{"boots: one outlasts a reboot", "agent/journal/boots/boots.go", "key := look.KernelID\n", "key := \"\"\n"},
-	{"boots: one outlasts a suspension", "agent/journal/boots/boots.go", "case suspended > leastSuspension:", "case false:"},
+	{"boots: one outlasts a suspension", "agent/journal/boots/boots.go", "case suspended > LeastSuspension:", "case false:"},
 	{"boots: a late event gets the present one", "agent/journal/placing/placer.go", "pl.clocks.BootOf(result.Dating, a.At)", "pl.clocks.Boots.Present()"},
 	{"boots: an estimated shift marks no untracked event", "agent/journal/stamp/guesses.go", "e.Guessed = true", ""},
 	{"boots: an append marks no time that two clocks showed", "agent/journal/place.go", "placed.Guessed = true", ""},
