@@ -28,6 +28,7 @@ type closing struct {
 	billedAt      time.Time  // the last slice
 	checkpointAt  time.Time  // when the next is due
 	staleAt       event.Time // the same, by how far the book has come, which a restart does not put off
+	archivedFor   event.Time // see archiveForSave
 	saveAt        event.Time // one is made as the book reaches this, whatever else waits
 	// last is the latest checkpoint that the writer has been given, or that the database has. No earlier one may replace it.
 	last        *core.Checkpoint
@@ -203,12 +204,15 @@ func (c *closing) keepUp() error {
 	hushed := c.isHushed(now)
 	c.tendTranscript()
 	if idle && !hushed && book.Bytes() >= largeBook {
-		if err := book.ArchiveAhead(); err != nil {
+		if err := book.ArchiveAhead(book.MaxBytes / 32); err != nil { // half of what would make a slice do so
 			return err
 		}
 	}
 	if c.standby != nil {
 		return c.keepWatch()
+	}
+	if err := c.archiveForSave(); err != nil {
+		return err
 	}
 	if len(c.jobs) == 0 && c.wantsSave.Swap(false) && c.unsaved { // hushed or not: a window cannot close without the silent cell
 		return c.checkpoint()

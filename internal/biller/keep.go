@@ -191,6 +191,9 @@ func (c *closing) tendTranscript() {
 	if event.Time(c.latest.Load()) >= from && c.saveBytes() < cmp.Or(c.veryLargeBook, veryLargeBook) { // it may grow until then
 		from = book.LastLegs(book.AsOf, 1)
 	}
+	if c.standby != nil { // one that is catching up need not abridge what the leader has closed
+		from = max(from, c.closed.Whole)
+	}
 	c.recorder.SkipTo(from)
 	c.recorder.LimitLate(int(c.savedBytes(c.bookBytes.Load())))
 	if c.standby == nil && c.last != nil {

@@ -83,6 +83,18 @@ func (c *closing) guardsClose() bool {
 	return book.IsEve(book.AsOf) && c.unsavedEvents > uint64(stowed+held)/4
 }
 
+// archiveForSave archives the retired sandboxes once, shortly before a close that will wait for a save. In a return they outweigh the book.
+func (c *closing) archiveForSave() error {
+	const lead, least = 3 * time.Second, largeBook / 4
+	book := c.closer.Book()
+	end := book.AsOf.Window(c.window).Add(c.window)
+	if c.archivedFor == end || end.Sub(book.AsOf) > lead || c.recorder.Since() < end || event.Time(c.queuedThrough.Load()) >= end {
+		return nil
+	}
+	c.archivedFor = end
+	return book.ArchiveAhead(least)
+}
+
 // checkpoint begins a save of the book as it is. It waits only for the writing of the last one.
 func (c *closing) checkpoint() error {
 	book := c.closer.Book()

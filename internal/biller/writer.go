@@ -298,14 +298,14 @@ func (w *writer) sweepDue() bool {
 }
 
 // next returns the next transaction, and the windows whose names go with it. A checkpoint comes with the windows that wait for it.
-// Their bills are staged beside its last pages.
+// Their bills are staged beside its last few seconds of pages, but no sooner, since they carry the time of their close.
 func (w *writer) next() (write billdb.Write, unnamed []*core.Window) {
 	write.Windows = w.readyWindows()
 	if len(w.checkpoints) > 0 && !w.checkpoints[0].writing {
 		first := w.checkpoints[0]
 		billed := w.windows[:slices.Index(w.windows, first.follows)+1]
 		waiting := len(billed) > 0 && len(write.Windows) == 0
-		if waiting && w.state.waitingBytes <= w.savingBytes() || (waiting || len(billed) == 0) && !w.state.hasAny(first.Files()) {
+		if waiting && w.state.waitingBytes <= 4*w.savingBytes() || (waiting || len(billed) == 0) && !w.state.hasAny(first.Files()) {
 			write.Windows, write.Checkpoint = billed, first.Checkpoint
 		}
 	}

@@ -79,10 +79,9 @@ func (w *worker) archiveList(sb *state.Sandbox, name string) {
 // hasPast reports whether the archive, or a released biller, may know a name.
 func (b *Book) hasPast() bool { return len(b.store.Runs) > 0 || b.UpgradedCells > 0 }
 
-// ArchiveAhead archives the retired sandboxes if they take half of what would make a slice do so. A driver
-// calls it when no close is near.
-func (b *Book) ArchiveAhead() error {
-	if b.store.RetiredBytes() <= b.MaxBytes/32 {
+// ArchiveAhead archives the retired sandboxes if they take more than so many bytes, so that no slice or save near a close has to.
+func (b *Book) ArchiveAhead(least int64) error {
+	if b.store.RetiredBytes() <= least {
 		return nil
 	}
 	defer b.Guard.Hold()()
