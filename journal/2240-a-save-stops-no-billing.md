@@ -26,7 +26,9 @@ PostgreSQL leaves the pages that a session evicts to the kernel, which writes th
 | The three closes, s | 0.82 to 1.02 | 0.76 to 0.98 |
 | Peak memory, MiB | 2,859 | 2,830 |
 
-At that size a save ends long before the window does, so the closes are alike.
+At that size a save ends long before the window does, so the closes are alike. That is one pair of runs.
+
+In `big-bill` on separate machines, with other changes, three saves of 0.7 to 1.0 GB stopped the billing for 0.19, 0.05 and 0.06 s. With PostgreSQL on the biller's machine, the two closes after a save staged in 0.49 and 0.43 s, and the four others in 0.36 to 0.56. A successor whose database was across a link of about 100 MB/s closed in 3.2 s after its first save, and in 2.3 to 2.9 s otherwise. The peak was 8,691 MiB, which is still over 8 GiB. A restarted standby gave the warning, while it caught up.
 
 ## What was rejected
 

@@ -27,9 +27,11 @@ At that rate the link could just carry the transcript, so the closes are about h
 
 On 64 machines, with other changes, windows had 237 to 458 million events. The first two saves were 82 and 86 MB, took 0.19 and 0.24 s to make, and stopped the billing for 0.07 and 0.11 s. Beyond their staging, the three closes took 0.7, 1.9 and 1.4 s from the snapshot to the commit, where closes had waited 3 to 4 s. The standby billed those windows' last slices 0.4 and 3.4 s after the leader.
 
+**The archive outweighed the state** in that run, and staging waited a second for it to go out. So the stopped sandboxes are now archived 3 s before such a close, and staging begins with up to a sixteenth of `--memory` still queued. With 900 hosts in that benchmark, at 38 million events a second, three closes went from 2.0 to 2.2 s to 1.6, in one pair of runs. That has not been run on machines.
+
 ## A takeover
 
-A standby's history is its own, and a successor's first save writes all of it ([bug 5641](bugs/bug-5641-a-successor-wrote-a-whole-returns-history.md)). So at a close that the leader has committed with a save, a standby whose own history outweighs that save loads it in place of its book. Its folder keeps the later events.
+A standby's history is its own, and a successor's first save writes all of it ([bug 5641](bugs/bug-5641-a-successor-wrote-a-whole-returns-history.md)). So at a close that the leader has committed with a save, a standby whose own history outweighs that save loads it in place of its book. Its folder keeps the later events. With 800,000 sandboxes on a machine of 8 cores, that took 0.75 s. No biller has yet been killed during a full return with this change.
 
 | Rejected | Why |
 | --- | --- |
