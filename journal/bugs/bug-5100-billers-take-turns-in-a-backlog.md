@@ -10,7 +10,7 @@
 
 **Fix.** The leader says when it is working, holding is bounded in time, and a takeover that closes nothing doubles the next wait. See [journal 2120](../2120-a-standby-defers-to-work.md).
 
-**Rerun.** On a slower machine, with four cores for the cell and both billers, one biller closed a backlog of 226 windows in 89 s. With a standby there was no takeover, but only 218 of 228 had closed after 101 s, and 241 of 272 in an earlier run on a busier machine. The leader closed steadily. The standby's reading of the same cell, on those cores, may be the difference, which was not measured. The hourly backlog was not rerun.
+**Rerun.** On a slower machine, with four cores for the cell and both billers, one biller closed a backlog of 226 windows in 89 s. With a standby there was no takeover, but only 218 of 228 had closed after 101 s, and 241 of 272 in an earlier run on a busier machine. The leader closed steadily. The standby's reading of the same cell, on those cores, may be the difference, which was not measured. After later changes to folding and slices, both forms passed with a standby, once each: 157 windows in 67 s, and 60 hourly ones in 183 s of the 200 allowed.
 
 **Cost.** A long backlog is saved more often: saves take up to a ninth of its time. A leader whose one connection hangs in a commit, while its others work, is replaced after 100 s and not 10.
 
