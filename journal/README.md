@@ -151,6 +151,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [2200](2200-a-late-event-costs-what-an-awaited-one-does.md): Late time is summed as intervals, and a name that has not lately left memory needs no archive.
 - [2220](2220-helpings-and-turns.md): A biller gives the cells room for a second of backlog, which passed hosts land in whole turns.
 - [2221](2221-a-quota-of-late-events.md): A window takes only the late events that the last one shows can be closed in 3 s.
+- [2222](2222-folding-keeps-pace.md): A backlog is folded only as far ahead as the closing stage needs.
 - [1462](1462-the-cutoff-after-a-recovery.md): After a recovery, a biller at the cutoff goes by events' names.
 - [177](177-telling-readers-who-is-final.md): Pages say which tenants are final.
 

@@ -32,6 +32,7 @@ type folding struct {
 	sampled       event.Time // the lowest watermark, about a second ago
 	sampledAt     time.Time
 	sampledLatest event.Time // the highest time that had been shown by then
+	handedAt      time.Time  // when a slice was last queued
 	returnedAt    time.Time  // when a host's backlog was last seen
 	drainedAt     time.Time  // when a fold last found few pages waiting
 }
@@ -90,7 +91,9 @@ func (s *folding) run(ctx context.Context) error {
 		}
 		s.report()
 		s.judgeLevel()
-		s.handOver()
+		if full := s.handOver(); full && backlogged {
+			s.keepPace(ctx)
+		}
 		s.yieldToClose(ctx)
 		if err := s.makeRoom(ctx); err != nil {
 			return err
@@ -242,10 +245,12 @@ func isBehind(read, elapsed, queueing time.Duration) bool {
 	return read > elapsed*gaining/100 || queueing > longestQueue
 }
 
-// handOver passes on the slices that all cells have sealed, and a part. It does not wait for the closing stage:
-// live traffic left unread meanwhile may be packed by the cell, and is then slow to read.
-func (s *folding) handOver() {
-	for len(s.jobs) < queuedSlices {
+// handOver passes on the slices that all cells have sealed, and a part. It reports whether it stopped at a full queue.
+func (s *folding) handOver() (full bool) {
+	for {
+		if full = len(s.jobs) >= queuedSlices; full {
+			break
+		}
 		sealed := s.Next()
 		if sealed == nil {
 			break
@@ -259,14 +264,31 @@ func (s *folding) handOver() {
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}
 		s.queuedThrough.Store(int64(end.Window(s.window)))
+		s.handedAt = time.Now()
 	}
 	if s.hasPart.Load() {
-		return
+		return full
 	}
 	if part := s.NextPart(); part != nil {
 		s.hasPart.Store(true)
 		s.unclosed.Add(1)
 		s.jobs <- job{part: part}
+	}
+	return full
+}
+
+// keepPace hands on the sealed slices that the queue had no room for, before more of a backlog is folded. Folding further ahead would only
+// fill fresh memory, and then leave the closing stage to work alone, on too few cores. It does not wait for a stage that stands still.
+func (s *folding) keepPace(ctx context.Context) {
+	const patience = 250 * time.Millisecond
+	for full := true; full && time.Since(s.handedAt) < patience; full = s.handOver() {
+		select {
+		case <-s.freed:
+		case <-time.After(patience):
+		case <-ctx.Done():
+			return
+		}
+		s.pacer.excuse()
 	}
 }
 

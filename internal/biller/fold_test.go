@@ -18,20 +18,58 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
+// startFolding runs the folding stage alone, on one cell, until the test ends.
+func startFolding(t *testing.T, window time.Duration, memory int64) (context.Context, *folding) {
+	b := &biller{Config: Config{Memory: memory, Log: slog.New(slog.DiscardHandler)}, window: window, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
+	b.registrars = []*registrar{b.newRegistrar(nil)}
+	p := &pass{pace: newBacklogPace(1, 1, window), biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	p.tails, p.recorder = p.newTails(), transcript.NewRecorder(1, fold.NewGrid(window, 0, 0), event.Unset, 0, 0)
+	intake, _, err := core.New(core.Config{Names: []string{"c"}, Options: billing.Options{Window: window, MaxBytes: DefaultMemory}}, core.Saved{})
+	testkit.Check(t, err)
+	s := p.newFolding(intake, nil, event.Unset)
+	go func() { _ = s.run(t.Context()) }()
+	return t.Context(), s
+}
+
+func TestABacklogIsFoldedNoFurtherAheadThanAWorkingClosingStageNeeds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const pages, windowsEach = 100, 10
+		ctx, s := startFolding(t, time.Minute, 1<<20) // so that each page is all that may wait
+		go func() {
+			for i := range pages {
+				var builder event.Builder
+				for range s.queuedEvents() {
+					builder.Add(&event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: minute(i * windowsEach)})
+				}
+				batch := reader.Batch{Producer: event.Producer{Host: "h", Epoch: 1}, FirstSeq: event.Seq(1 + i*builder.Len()), Columns: &builder.Columns}
+				page := &reader.Page{Batches: []reader.Batch{batch}, Watermark: minute(i * windowsEach), Cursor: cell.Cursor{Cell: 1, Life: 1, Index: uint64(1 + i)}}
+				if s.feeds[0].room.Acquire(ctx, s.weight(page)) != nil {
+					return
+				}
+				s.feeds[0].pages <- page
+				signal(s.wake)
+			}
+		}()
+		for billed := event.Unset; billed < minute(pages*windowsEach/2); time.Sleep(10 * time.Millisecond) {
+			billed = (<-s.jobs).sealed.End
+			signal(s.freed)
+			if ahead := event.Time(s.low.Load()).Sub(billed); ahead > (queuedSlices+2*windowsEach)*time.Minute {
+				t.Fatalf("folding is %v ahead", ahead)
+			}
+		}
+		time.Sleep(time.Second)
+		if low := event.Time(s.low.Load()); low != minute((pages-1)*windowsEach) {
+			t.Errorf("behind a closing stage that stands still, folding stopped at %v", low)
+		}
+	})
+}
+
 func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b := &biller{Config: Config{Memory: DefaultMemory, Log: slog.New(slog.DiscardHandler)}, window: time.Hour, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
-		b.registrars = []*registrar{b.newRegistrar(nil)}
-		p := &pass{pace: newBacklogPace(1, 1, b.window), biller: b, jobs: make(chan job, queuedSlices+1), wake: make(chan struct{}, 1)}
-		p.tails, p.recorder = p.newTails(), transcript.NewRecorder(1, fold.NewGrid(b.window, 0, 0), event.Unset, 0, 0)
-		intake, _, err := core.New(core.Config{Names: []string{"c"}, Options: billing.Options{Window: b.window, MaxBytes: b.bookBytes()}}, core.Saved{})
-		testkit.Check(t, err)
-		s := p.newFolding(intake, nil, event.Unset)
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		go func() { _ = s.run(ctx) }()
-
+		ctx, s := startFolding(t, time.Hour, DefaultMemory)
+		b, p := s.biller, s.pass
 		var index uint64
 		seqs := map[string]event.Seq{}
 		land := func(host string, events int, at event.Time) {

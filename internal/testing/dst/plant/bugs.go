@@ -401,6 +401,7 @@ var bugs = []bug{
 	{"pace: a stuck biller holds the watermark", "biller/cutoff_pace.go", "now.Sub(c.movedAt) < stuckAfter", "true"},
 	{"pace: a window has no quota", "biller/cutoff_quota.go", "min(helping, q.events-q.open.events)", "helping"},
 	{"pace: backlogs land during a large close", "biller/cutoff_quota.go", "w.events >= 2*helping", "false"},
+	{"pace: a backlog is folded far ahead", "biller/fold.go", "full && backlogged {", "full && false {"},
 	{"pace: a turn is one block", "store/flow/tether.go", "max(of.Turn(), events)", "events"},
 
 	// The cutoff.
@@ -482,6 +483,7 @@ var byHand = map[string]test{
 	"pace: a stuck biller holds the watermark":     {"biller", "TestABillerWhoseClosingIsStuckLetsTheBacklogsLand"},
 	"pace: a window has no quota":                  {"biller", "TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime"},
 	"pace: backlogs land during a large close":     {"biller", "TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime"},
+	"pace: a backlog is folded far ahead":          {"biller", "TestABacklogIsFoldedNoFurtherAheadThanAWorkingClosingStageNeeds"},
 	"pace: a turn is one block":                    {"biller", "TestBug5103PassedHostsCatchUpWheneverWaitingWould"},
 	"cutoff: a catalog's stride passes a cut":      {"store/feed", "TestEveryWayOfReadingGivesTheSameDueTimesAndCuts"},
 	"lines: a rate in use is dropped":              {"biller/billing/rates", "TestBug5680StoppedSandboxesLeaveTheirRatesMemory"},
