@@ -15,22 +15,23 @@ import (
 // finish returns the bill of the window that starts at a time, and empties its totals. Meanwhile a preview finds
 // each stripe either in the totals or in shown.
 func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, error) {
-	const nanosPerRow = 50
+	const nanosPerRow, nanosPerEmpty, rowsPerOther = 50, 10, 256
 	if err := errors.Join(t.ledger.Err(), b.Sets.Err()); err != nil {
 		return Bill{}, err
 	}
 	t.finishListed(&b.Tenants, b.Window)
 	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved), Forgetful: b.store.Forgetting.Forgot}
 	parts := make([]stripeRows, stripes)
-	for i := range parts {
+	_ = b.pool.Do(stripes, nanosPerEmpty*stripes*len(t.stripes[0].lines), func(_, i int) error {
 		parts[i] = stripeRows{stripe: &t.stripes[i], tenants: &b.Tenants, window: window}
 		t.stripes[i].dropEmptyLines()
-	}
+		return nil
+	})
 	var starts [stripes + 1]int
 	for i := range t.stripes {
 		starts[i+1] = starts[i] + len(t.stripes[i].lines)
 	}
-	bill.Lines = make([]Line, starts[stripes])
+	bill.Lines = make([]Line, starts[stripes], starts[stripes]+starts[stripes]/rowsPerOther) // or one other row would copy all
 	nanos := nanosPerRow*len(bill.Lines) + t.ledger.Weight()
 	closing, adjustments := t.ledger.Close(), make([]Adjustments, stripes)
 	finishStripe := func(_, i int) error {

@@ -18,14 +18,14 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 	for i := range w.windows {
 		page.Windows[i] = windowOf(&w.windows[i])
 	}
-	tasks := w.lines/billdb.LinesPerPart + 1
+	tasks := (w.lines+w.adjusted.Lines)/billdb.LinesPerPart + 1
 	err := spread.Tasks(workers, tasks, func(_, task int) (err error) {
-		pieces := &billdb.PartReader{Pieces: w.pieces}
+		pieces, adjusted := &billdb.PartReader{Pieces: w.pieces}, &billdb.PartReader{Pieces: w.adjusted.Pieces}
 		end := len(w.parts) * (task + 1) / tasks
 		for i := len(w.parts) * task / tasks; i < end && err == nil; i++ {
 			page.Rows[i], err = w.rowOf(w.parts[i], pieces)
 			if err == nil && i < w.adjusted.Parts {
-				page.Rows[i].Adjustments, err = w.adjustmentsOf(w.adjusted.ByPart[i])
+				page.Rows[i].Adjustments, err = w.adjustmentsOf(w.adjusted.ByPart[i], adjusted)
 			}
 		}
 		return err
@@ -36,11 +36,11 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 	return page, nil
 }
 
-func (w *walk) adjustmentsOf(own []billdb.Adjustment) (all []bills.Adjustment, err error) {
+func (w *walk) adjustmentsOf(own []billdb.Adjustment, pieces *billdb.PartReader) (all []bills.Adjustment, err error) {
 	for _, stored := range own {
 		adjustment := bills.Adjustment{For: stored.For}
 		for number := range billdb.PartsOf(&stored.Row) {
-			part, err := w.rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted.Pieces})
+			part, err := w.rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, pieces)
 			if err != nil {
 				return nil, err
 			}
