@@ -6,4 +6,6 @@
 
 **What failed.** At first a tape only pointed to each adjustment's lines, which lay by tenant. Reading them by window then fetched 16 KiB for each, and a test of 300,000 took 7.5 s. With a few lines kept beside their adjustment, it takes 1.8 s.
 
+[Decision 2261](2261-adjustments-on-every-session.md) has since dropped the order of names.
+
 **Not built.** Summing adjustments as intervals would make them cheaper to bill, but not fewer to write.

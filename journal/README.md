@@ -293,6 +293,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [2240](2240-a-save-stops-no-billing.md): A save is a snapshot, whose shards are copied on write.
 - [2241](2241-a-return-is-saved-and-not-transcribed.md): A return's transcript is given up for a save, which the standby adopts.
 - [2121](2121-adjustments-wait-on-tapes.md): A window's adjustments wait on sorted tapes, and need not fit in memory.
+- [2260](2260-pages-fit-the-servers-blocks.md): Pages are cut to fit PostgreSQL's blocks, what a large commit costs, and what stands in its way.
 - [2261](2261-adjustments-on-every-session.md): Every session stages adjustments, and the stream reads only those near its rows.
 - [1930](1930-a-biller-for-100000-hosts.md): A biller for 100,000 hosts, whose garbage collector took over a third of its CPU.
 
