@@ -21,7 +21,7 @@ type turn struct {
 	skimmer  block.Skimmer
 	expander expander
 	homes    []int32  // for each shape, what the producer's index guesses
-	named    []uint16 // the shapes whose names are likely to be needed
+	named    []uint16 // the shapes whose definitions are likely to be needed
 }
 
 // foldQueues folds the batches of up to lightPerTask producers.
@@ -138,22 +138,23 @@ func (w *folder) warmSlots(t *turn) {
 	}
 }
 
-// warmTracks fills t.homes.
+// warmTracks fills t.homes, and t.named with the shapes whose forms are new.
 func (w *folder) warmTracks(t *turn) {
-	t.homes = t.homes[:0]
+	t.homes, t.named = t.homes[:0], t.named[:0]
 	for i := range t.skimmer.Gists {
 		g := &t.skimmer.Gists[i]
 		home := t.index.Guess(g.Name[0])
 		if t.homes = append(t.homes, home); home != 0 {
 			prefetch.Value(&t.tracks[home-1])
 		}
-		w.forms.warm(&g.Form)
+		if !w.forms.warm(&g.Form) {
+			t.named = append(t.named, uint16(i))
+		}
 	}
 }
 
-// chooseNamed fills t.named, with the shapes that begin a track, or that an abridged batch will have whole.
+// chooseNamed adds to t.named the shapes that begin a track, or that an abridged batch will have whole.
 func (w *folder) chooseNamed(t *turn) {
-	t.named = t.named[:0]
 	if t.batch.Encoded.Table == nil {
 		return
 	}

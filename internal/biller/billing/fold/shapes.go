@@ -68,16 +68,22 @@ type forms struct {
 func (f *forms) trim() {
 	const most = 4096
 	if len(f.all) > most || f.all == nil {
+		if clear(f.all); cap(f.all) > 2*most { // after a batch of thousands
+			f.all = nil
+		}
 		f.all = slices.Grow(f.all[:0], 16)
 		f.index.Reset(min(cap(f.all), most))
 	}
 }
 
 // warm fetches the form that most likely has a hash. The tracks that pass through the cache push it out.
-func (f *forms) warm(hash *block.Hash) {
-	if number := f.index.Guess(uint32(hash[0])); number != 0 {
+// It reports false if there is none.
+func (f *forms) warm(hash *block.Hash) bool {
+	number := f.index.Guess(uint32(hash[0]))
+	if number != 0 {
 		prefetch.Value(&f.all[number-1])
 	}
+	return number != 0
 }
 
 // formOf returns the place of a shape's form in w.forms.all.
