@@ -35,7 +35,7 @@ func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 				adviseHugePages(memory)
 			}
 			ceiling := heapLimitAt(memory, live, cost)
-			mostPercent, needed := keepUnder(ceiling, live)
+			mostPercent, needed := keepUnder(memory, ceiling, live)
 			if suits := min(usual, mostPercent, gcPercentAt(live, cost)); suits != percent {
 				percent = suits
 				debug.SetGCPercent(percent)
@@ -89,12 +89,12 @@ func heapLimitAt(memory, live int64, cost time.Duration) int64 {
 
 // keepUnder returns the highest percentage and the limit with which the runtime keeps a heap under a ceiling. At its limit the runtime
 // gives pages back and takes others all the time, which breaks up huge pages. So a large heap is paced by the percentage,
-// and its limit leaves room for the free pages between its objects.
-func keepUnder(ceiling, live int64) (percent int, limit int64) {
+// and its limit leaves room for the free pages between its objects, as far as the memory has any.
+func keepUnder(memory, ceiling, live int64) (percent int, limit int64) {
 	if live < largeHeap {
 		return math.MaxInt, ceiling
 	}
-	return int(100 * (ceiling/32*31 - live) / live), ceiling + ceiling/12
+	return int(100 * (ceiling/32*31 - live) / live), max(ceiling, min(ceiling+ceiling/12, memory/32*31))
 }
 
 // gcPercentAt lets a large heap grow by only 768 MiB or a sixth between collections, while those cost little. The biller then

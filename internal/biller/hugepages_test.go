@@ -47,8 +47,9 @@ func TestALargeHeapIsCollectedBeforeItsLimit(t *testing.T) {
 	const gib = 1 << 30
 	for _, live := range []int64{gib, 5 * gib, 6 * gib, 7 * gib, 20 * gib} {
 		ceiling := heapLimitAt(8*gib, live, 0)
-		percent, limit := keepUnder(ceiling, live)
-		if goal := live + live/100*int64(percent); percent < 8 || goal > ceiling || goal > limit/100*95 || ceiling == HeapLimit(8*gib) && limit > 8*gib {
+		percent, limit := keepUnder(8*gib, ceiling, live)
+		goal, fits := live+live/100*int64(percent), ceiling == HeapLimit(8*gib)
+		if percent < 8 || goal > ceiling || limit > max(ceiling, 8*gib) || fits && goal > limit/100*95 {
 			t.Errorf("%d bytes under %d may grow by %d%%, with a limit of %d", live, ceiling, percent, limit)
 		}
 	}
