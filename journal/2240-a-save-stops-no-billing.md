@@ -45,13 +45,18 @@ The first seeded test made a directory for each scratch file, and killed the bil
 
 ## What stands in the way
 
-**A restart with no standby** is far from 15 s. `BenchmarkFleet/killed-distant -sandboxes 4000000` closed after 20.3 s on four cores, in one run:
+**A snapshot in mid-window** still stops the billing for 0.3 to 0.7 s, in `big-hour` and `big-fleet`. It takes back the prepaid time, copies the lines and archives.
 
-| Step | Seconds |
-| --- | --- |
-| Loading the state | 2.6 |
-| Folding the window again | 4.5 |
-| Its first slice, in which the rules judge every sandbox that was loaded | 6.4 |
-| The other slices, and the commit | 5.8 |
+**A frozen leader** costs 2.8 s from the watermark, in one run of `BenchmarkFleet/frozen-distant -sandboxes 3000000`, where it freezes in its commit. 2.1 s of that pass between the standby's last slice and its takeover. `big-bill` closed 3.3 s after its window's end with the leader killed.
 
-Ten million on eight such cores would take about 25 s. A save that held the packed sandboxes and the rates as they are in memory would remove most of the third step and half of the first, and be about half as long. That is a new format, and was not built.
+**A restart with no standby** has not been run at full size. `BenchmarkFleet/killed-distant -sandboxes 4000000` ran twice on four cores, with other changes between:
+
+| Step, s | On a busy machine | Later, on a quieter one |
+| --- | --- | --- |
+| Loading the state | 2.6 | 1.4 |
+| Folding the window again | 4.5 | 2.2 |
+| Its first slice, in which the rules judge every sandbox that was loaded | 6.4 | 4.3 |
+| The other slices, and the commit | 5.8 | 2.0 |
+| The close | 20.3 | 10.5 |
+
+So ten million on eight such cores would take 13 to 25 s, against a goal of 15, and a slow link adds 10 s for the state. A save that held the packed sandboxes and the rates as they are in memory would remove most of the third step. That is a new format, and was not built.
