@@ -30,7 +30,7 @@ These are nanoseconds an event, in profiles of `BenchmarkFleet/short -sandboxes 
 | Provisional rows, made once | 137 | 99 | 148 | 115 |
 | All, with SQLite and the cells | 1,117 | 967 | 2,277 | 1,398 |
 
-Old and new ran alternately. With 100 a host, the other two pairs took 59 and 37 CPU-s, and 89 and 71 while the machine's load was above its cores. With 5,000, one other pair took 52 and 46.
+Old and new ran alternately. With 100 a host, the other two pairs took 59 and 37 CPU-s, and 89 and 71 while the machine was busier, and other tests shared the cores. With 5,000, one other pair took 52 and 46.
 
 On separate machines, two minutes of `big-bill` took 438 CPU-s before and 299 after, of which folding took 177 and 121. Those were different machines, and one run each.
 
@@ -45,7 +45,7 @@ On separate machines, two minutes of `big-bill` took 438 CPU-s before and 299 af
 | Host | About 6,000 | The words of its table (3,000), its open trail (1,400), and its lane and lists. Its own forms and layouts were 1,500 more. |
 | Line | About 90 + 45 | Its sums and its rate, and about 50 more while it closes |
 
-So `big-bill` holds 5.8 to 6.9 GiB, and `big-fleet` 6.9 to 8.0.
+So `big-bill` holds 5.7 to 6.8 GiB on separate machines, and `big-fleet` 6.4 to 8.0.
 
 ## What each change gained
 
