@@ -297,6 +297,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [2261](2261-adjustments-on-every-session.md): Every session stages adjustments, and the stream reads only those near its rows.
 - [1930](1930-a-biller-for-100000-hosts.md): A biller for 100,000 hosts, whose garbage collector took over a third of its CPU.
 - [2300](2300-waiting-for-memory.md): Prefetching for 16 hosts at once, huge pages, and where the biller's bytes and nanoseconds are.
+- [2280](2280-a-short-last-slice.md): A window's end leaves 0.4 s of events to bill, and nothing that one core must sort or join.
 
 ## Operating
 
