@@ -10,7 +10,7 @@
 
 **Cost.** One event for each sandbox and suspension, and one sync before the first append after it.
 
-**Left.** Where no note can be saved, the first event after a suspension of over the skew is only marked `guessed`, as in 0.6.0. That is so below level 4, under an unchecked clock, in a copy, and for a take that is saved after the suspension and dated before it. No machine was really suspended: the tests give the journal a clock that says so.
+**Left.** Where no note can be saved, the first event after a suspension of over the skew is only marked `guessed`, as in 0.6.0. That is so below level 4, under an unchecked clock, if the agent was down meanwhile (bug 5804), in a copy, and for a take that is saved after the suspension and dated before it. No machine was really suspended: the tests give the journal a clock that says so.
 
 **Rejected.** A `down` on the next event would also cut the time from the resumption to that event, which can be hours. A renew at the resumption would charge the old host of a sandbox that has moved, as the first fix of bug 5034 showed.
 

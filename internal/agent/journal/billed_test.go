@@ -327,16 +327,20 @@ func TestBug3305ASuspensionIsFreeWithNoTracker(t *testing.T) {
 	}
 }
 
-func TestBug3305ASuspensionThatNoJournalSawIsFreeAndMarked(t *testing.T) {
-	r := newLevelled(t, cell.HighestLevel)
-	r.save(plainEvent(event.Claim, "s", time.Minute))
-	r.must(r.Close())
-	r.elapse(20*time.Second + time.Hour)
-	r.now.Suspended = time.Hour
-	r.reopen()
-	r.passAwake(0)
-	r.saveAwake(plainEvent(event.Reap, "s", 0))
-	r.wantBill("s", 20*time.Second, true)
+func TestBug5804ASuspensionThatNoJournalSawFreesNoTimeThatRan(t *testing.T) {
+	for _, ran := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		r := newLevelled(t, cell.HighestLevel)
+		r.save(plainEvent(event.Claim, "s", time.Minute))
+		r.must(r.Close())
+		r.elapse(ran)
+		end := r.withUptime(plainEvent(event.Reap, "s", 0))
+		r.elapse(time.Hour)
+		r.now.Suspended = time.Hour
+		r.reopen()
+		r.passAwake(0)
+		r.saveAwake(end)
+		r.wantBill("s", ran, true)
+	}
 }
 
 func TestBug3305ACellAtLevel3GetsAMarkAndNoNote(t *testing.T) {

@@ -36,7 +36,7 @@ func (j *Journal) firstSuspensionNotes(oldest event.Time) (notes Slice) {
 		}
 		for _, name := range j.sandboxes.Sleepers(s.Down, s.Up, notesPerAppend) {
 			notes = append(notes, event.Event{
-				Type: event.Note, Note: event.Sign, Tracked: true, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.Up, Down: s.Down, Guessed: s.Unsure,
+				Type: event.Note, Note: event.Sign, Tracked: true, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.Up, Down: s.Down,
 			})
 		}
 		if len(notes) > 0 {

@@ -199,19 +199,21 @@ func (s *Clocks) LastSuspension() event.Time {
 }
 
 // Suspension is a time for which the machine slept. Its length is exact, and it is taken to begin at the last look before it.
-type Suspension struct {
-	Down, Up event.Time
-	Unsure   bool // it can have been over the skew later, as if no journal was open then
-}
+type Suspension struct{ Down, Up event.Time }
+
+// mostUnseen is the most waking time between the looks around a suspension whose place is known. An open journal looks twice a second.
+const mostUnseen = 1500 * time.Millisecond
 
 // Suspensions lists those of this boot that the journal can date, oldest first.
 func (s *Clocks) Suspensions() (all []Suspension) {
 	for i := len(s.Boots) - 1; i > 0 && s.Boots[i-1].KernelID == s.bootID && s.Boots[i].KernelID == s.bootID; i-- {
 		before, after := &s.Boots[i-1], &s.Boots[i]
 		unseen, down := after.Seen-before.To, s.downOf(i-1)
+		slept := after.Suspended - before.Suspended
 		// A stretch that was worked out anew lacks the earlier suspensions, which then seem not to fit between the two looks.
-		if slept := after.Suspended - before.Suspended; slept > boots.LeastSuspension && slept <= unseen+boots.LeastSuspension && down != event.Unset {
-			all = append(all, Suspension{down, down.Add(min(slept, unseen)), unseen-slept > s.maxSkew})
+		fits := slept <= unseen+boots.LeastSuspension && unseen-slept <= mostUnseen
+		if slept > boots.LeastSuspension && fits && down != event.Unset {
+			all = append(all, Suspension{down, down.Add(min(slept, unseen))})
 		}
 	}
 	slices.Reverse(all)
