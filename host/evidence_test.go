@@ -411,29 +411,39 @@ func TestBug5320ATakeThatADaemonHasDeniedStaysOld(t *testing.T) {
 	s.wantBill(usage{})
 }
 
-func TestBug5321AnEndAsOfNowChargesNoAbsenceThoughItWaitsForTheNextTracker(t *testing.T) {
-	for _, resumed := range []bool{true, false} {
-		for _, restarts := range []int{0, 1, 2} { // between the end and its saving
-			s := newScene(t)
-			start := s.confirm(s.named(Start, 1))
-			s.pass(1500 * time.Millisecond)
-			s.idle(time.Minute)
-			testkit.Check(t, s.restart(tracker.Config{}, false, start))
-			toLastRenew := billOf(s.events(start.Name))
-			s.idle(time.Second)
-			end := s.named(End, 0)
-			for range restarts {
-				s.idle(time.Second)
-				testkit.Check(t, s.restart(tracker.Config{Resumed: resumed}, false, start))
-			}
-			if restarts == 1 {
-				s.confirm(end)
-				s.wantBill(toLastRenew)
-			}
-			s.idle(time.Second)
-			testkit.Check(t, s.restart(tracker.Config{Resumed: resumed}, false, start, end))
-			s.wantBill(toLastRenew)
+func TestBug5321AnEndAsOfNowChargesNoAbsenceThoughItWaitsForTheNextAgent(t *testing.T) {
+	s := newScene(t)
+	start := s.confirm(s.named(Start, 1))
+	s.idle(time.Minute)
+	testkit.Check(t, s.restart(tracker.Config{}, false, start))
+	s.idle(time.Second)
+	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, start, s.named(End, 0)))
+	var wrong error
+	if got := billOf(s.events(start.Name)); got.running > sceneLease.Microseconds() {
+		wrong = fmt.Errorf("%d µs are charged", got.running)
+	}
+	testkit.KnownBug(t, 5321, wrong)
+}
+
+// The daemon rightly leaves a dead sandbox unnamed, and then records a new run of that name which began just before.
+func TestBug5800ALateRunAfterAnAssumedEndIsChargedUpToItsEnd(t *testing.T) {
+	for _, startIsSaved := range []bool{true, false} {
+		s := newScene(t)
+		s.confirm(s.named(Start, 1))
+		s.idle(time.Minute)
+		start := s.named(Start, 1)
+		s.advance(100 * time.Millisecond)
+		testkit.Check(t, s.restart(tracker.Config{}, false))
+		var history []Change
+		if startIsSaved {
+			history = append(history, s.confirm(start))
 		}
+		s.idle(10 * sceneLease)
+		end := s.named(End, 0)
+		testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, append(history, end)...))
+		s.confirm(start)
+		ran := between(start, end)
+		s.wantBill(usage{ran, ran, 0})
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 func (j *Journal) List(now clock.Now) Running {
 	j.NoteAlive(now)
 	r := j.RunningAt(now)
-	r.AssumedEnds = j.sandboxes.AssumedEnds()
 	for i := range r.Sandboxes {
 		s := &r.Sandboxes[i]
 		s.LastChange = j.sandboxes.LastChange(s.Name)

@@ -52,8 +52,6 @@ type Running struct {
 
 	// ClockWasWrong says that the wall clock is known to have been wrong within MaxLateMS, so callers' times may be out of order.
 	ClockWasWrong bool `json:"-"`
-	// AssumedEnds has the runs that a tracker has ended for want of any word from their daemon. Only List gives it.
-	AssumedEnds map[running.Name]running.AssumedEnd `json:"-"`
 	// Unclaimed says that the list leaves out untracked sandboxes which this copy's original may still be running.
 	Unclaimed bool `json:"-"`
 	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.

@@ -67,20 +67,14 @@ func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasA
 // assumeDeath is for a sandbox that the history has running, and that the daemon has not named. The tracker goes on asking about it.
 func (c *Core) assumeDeath(s *sandbox, wasListed bool) {
 	s.missing, s.denied = true, true
-	guessed := wasListed && c.cfg.Resumed
-	c.assumeEnd(s, guessed)
-	c.noteNo(s, c.lastAssumed, true, guessed)
+	c.assumeEnd(s, false)
+	c.noteNo(s, c.lastAssumed, true, wasListed && c.cfg.Resumed)
 }
 
 // clearsUp reports whether a change is a stop that is dated after its sandbox's assumed end. The daemon had said that the
 // sandbox did not run, so such a stop does not show that it ran until then. A later history's heard note must not make it seem so.
 func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
-	switch {
-	case !p.step.Stops() || c.clockWasWrong && !p.prompt:
-		return false
-	case c.followsEarlierEnd(s, p.event.Time):
-		return true
-	case p.history:
+	if p.history || !p.step.Stops() || c.clockWasWrong && !p.prompt {
 		return false
 	}
 	if l := c.listed[s.name()]; l != nil && l.assumed && len(s.changes) == 0 {
@@ -88,18 +82,6 @@ func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
 	}
 	no := c.noes[maphash.Comparable(hashSeed, s.name())]
 	return s.missing && no.assumed && !no.guessed && p.event.Time > no.Time
-}
-
-// followsEarlierEnd reports whether an earlier tracker assumed a sandbox's end before a time, and the daemon has not shown since that it runs.
-func (c *Core) followsEarlierEnd(s *sandbox, at event.Time) bool {
-	end, found := c.assumedBefore[s.name()]
-	switch {
-	case !found || at <= end.At || s.named || s.lastRenew > end.At || c.early.hasYes(s.name()):
-		return false
-	case len(s.changes) == 0: // a daemon's own stop may have overtaken a later run's take
-		return c.cfg.Resumed
-	}
-	return s.runs && s.last().at <= end.Changed
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was

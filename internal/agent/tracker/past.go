@@ -30,8 +30,6 @@ type past struct {
 	flaw         *Pending     // the first change of the history that was refused, for any reason but its age
 	lastAssumed  Moment       // of the last call of assumeEnd, or else the tracker's beginning
 	hasAssumed   bool         // there has been such a call
-	// assumedBefore has the runs whose ends earlier trackers have assumed.
-	assumedBefore map[Name]running.AssumedEnd
 	// shortestLease is the least of this tracker's lease and those of the listed sandboxes.
 	shortestLease time.Duration
 	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
@@ -65,7 +63,7 @@ func (c *Core) readList(list journal.Running) {
 	c.booted, c.lastAssumed, c.level = list.Up, c.began.Moment, list.Level
 	c.early, c.ties = earlyAnswers{}, map[tie]Step{}
 	c.ranIfNamed = map[*sandbox]Moment{}
-	c.strays, c.assumedBefore = map[Name][]*Pending{}, list.AssumedEnds
+	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}

@@ -104,14 +104,10 @@ func (t *Table) forgetOldest(weight int, mayGo func(*entry) bool) bool {
 }
 
 // Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved, unless they have an Exit.
-// It keeps a tracker's for longer, since a history's next change may have to follow the exact time of the last, or an assumed end.
+// It keeps a tracker's for longer, since a history's next change may have to follow the exact time of the last.
 func (t *Table) Tidy(now event.Time) {
 	t.removeIf(func(e *entry) bool {
-		followed := max(e.overtaking.Time, e.changed)
-		if e.hasAssumedEnd() {
-			followed = max(followed, e.turned)
-		}
-		return !e.held() && e.Time < now.Add(-reorderWindow) && followed < now.Add(-overtakingKept)
+		return !e.held() && e.Time < now.Add(-reorderWindow) && max(e.overtaking.Time, e.changed) < now.Add(-overtakingKept)
 	})
 }
 
