@@ -115,6 +115,17 @@ func TestBug5034ARebootEndsTheChargeThoughNoEventFollows(t *testing.T) {
 	}
 }
 
+func TestBug5802ARebootMarksNoSandboxThatOnlyHadMetersHere(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(about(event.Renew, "metered", event.Value{Name: "bytes", Amount: 1}), plainEvent(event.Renew, "leased", time.Hour))
+	r.pass(2 * time.Second)
+	r.rebootAfter(func() {})
+	r.sayFarewells(FarewellWait)
+	r.sayFarewells(farewellDoubtWait)
+	r.wantBill("metered", 0, false)
+	r.wantBill("leased", 2*time.Second, true)
+}
+
 func TestBug5034ACellAtLevel3GetsItsNotesOnlyOnceItIsUpgraded(t *testing.T) {
 	r := newLevelled(t, cell.ThirdLevel)
 	r.save(plainEvent(event.Claim, "s", time.Hour))

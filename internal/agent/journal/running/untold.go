@@ -27,7 +27,12 @@ type Untold struct {
 // isUntold reports whether the entry is such a sandbox, and has yet to reach a stage.
 func (e *entry) isUntold(stage Told) bool {
 	return e.Ended != event.Unset && e.told < stage && e.EndedIn == event.Unset && e.raised == Raised{} &&
-		!e.tracked && !e.unclaimed && e.mayBeCoveredAt(e.Ended)
+		!e.tracked && !e.unclaimed && e.mayBeCoveredAt(e.Ended) && (stage == ToldEnd || !e.mayBeOnlyMetered())
+}
+
+// mayBeOnlyMetered reports whether the entry has had neither a take nor any terms. Renews that only carry meters begin no stay.
+func (e *entry) mayBeOnlyMetered() bool {
+	return e.onlyRenewed() && e.LeaseMS == 0 && e.VCPUMilli == 0 && e.MemoryMiB == 0 && e.more == nil
 }
 
 // Untold returns up to so many sandboxes that have yet to reach a stage, and whose ends are wanted.
