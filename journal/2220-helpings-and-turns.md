@@ -46,3 +46,5 @@ The request that told a cell the biller's position now has a `room`, and its ans
 | To a tenth | 1.032, and one seed 1.11 | 0.73 s; 1.98 s |
 
 On real processes, 24 hosts in 4 cells returned with 78 million events to a biller on two cores, with PostgreSQL 7 ms away. These are single runs on a shared machine. The old pacing landed them in 14 s, its cells finished 6 s apart, and the slowest close took 5.6 s. Helpings and turns landed them in 8.7 s, within 0.5 s of each other, and the slowest close took 2.6 s. There were 1.18 and 0.96 million adjustments.
+
+At full size, together with cheaper late events and saves that pause less, the return took 34 s. Its closes then needed [a quota](2221-a-quota-of-late-events.md). In a scaled run before that, with 156 million events and a standby, a window closed in 4.7 s with a cell's leader killed during the return. The biller was killed just after the backlog had landed, and that window closed in 2.8 s.
