@@ -10,7 +10,7 @@
 | With [fragments](2260-pages-fit-the-servers-blocks.md) | 0.76 | 1.17 |
 | With this, and that decision's faster encoding | 0.42 | 0.62 |
 
-Under the lock an adjustment now takes about 50 ns.
+These are single runs. Under the lock an adjustment now takes about 50 ns.
 
 ## Reading them
 
@@ -21,8 +21,10 @@ Each page of the stream scanned all the adjustments of its windows ([bug 5110](b
 | Before | 41 | 20 |
 | Only the adjustments near a page's rows | 15 | 9.5 |
 
+Decoding a page's adjustments on all workers, each with one parser, then took those from 11.6 and 7.1 s to 5.1 and 5.8, side by side.
+
 Storing them by tenant would make a page read only its own. But each record would need its window, and the views and the listing go by window. One sheet of adjustments for each sheet of tenants would have made millions of tiny pages for a large fleet.
 
 ## A return that the windows wait for
 
-2,160 windows closed 25 to a commit, in 0.55 to 0.7 s each. I expected to find a save in each commit. But staging took 0.13 s, and the rest was the wait for a transcript of 11 million events, which a backlog now gives up. Each commit then does need a save, so the rows that share one now grow with `--memory`: a million at 8 GiB, in place of 100,000. They take about a twentieth of the memory. That was not timed by itself. `BenchmarkCommit/awaited`, with 25 such windows, fell from 90 to 66 ms.
+2,160 windows closed 25 to a commit, in 0.55 to 0.7 s each. I expected to find a save in each commit. But staging took 0.13 s, and the rest was the wait for a transcript of 11 million events, which a backlog now gives up. Each commit then does need a save, so the rows that share one now grow with `--memory`: a million at 8 GiB, in place of 100,000. They take about a twentieth of the memory. That was not timed by itself: with both changes, 257 windows shared a commit, and the return was billed in 51 s, from 89. `BenchmarkCommit/awaited`, with 25 such windows, fell from 90 to 66 ms.
