@@ -214,7 +214,7 @@ func (r *registrar) checkStart(ctx context.Context, own witness.Own, t cell.Test
 func (r *registrar) noteVerdict(ctx context.Context, was billdb.Pin, v witness.Verdict) (billdb.Pin, error) {
 	branch := was.Branch
 	if v.NewOwner {
-		branch = witness.Branch(len(was.Cells), randomText())
+		branch = randomText()
 	}
 	if v.Setback != nil {
 		v.Setback.NoticedAt = event.TimeOf(time.Now())

@@ -196,37 +196,6 @@ func TestBug2281NoWindowClosesWithoutACellThatARestoreForgot(t *testing.T) {
 	})
 }
 
-func TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother(t *testing.T) {
-	t.Parallel()
-	for _, upgraded := range []bool{false, true} { // after the restore
-		synctest.Test(t, func(t *testing.T) {
-			f, config := newFleet(twoTenants(6, []int{0}, []int{3})), tempDB(t)
-			f.memories[0].Level, f.memories[1].Level = cell.SecondLevel, cell.SecondLevel
-			f.bill(t, config, minute(2), 0)
-			restore := backUp(t, config)
-			adding := config
-			adding.AddCells = []string{second}
-			f.bill(t, adding, minute(5), 0, 1)
-
-			if restore(); upgraded {
-				f.memories[0].Level = cell.WitnessLevel
-			}
-			wantRefusal(t, runFor(t, config, f.cells(f.h.End, 0)[0]), "has billed 2 cells and now knows 1")
-			if closed := closedOf(t, config); closed != minute(2) {
-				t.Fatalf("it closed through %v", closed)
-			}
-			f.bill(t, adding, f.h.End, 0, 1)
-			checkBills(t, config.DB, f.h, billingtest.Start)
-			if setbacks := pinOf(t, config).Setbacks; len(setbacks) != 1 || setbacks[0].Through != minute(5) {
-				t.Errorf("the setbacks are %+v", setbacks)
-			}
-
-			restore()
-			wantRefusal(t, runFor(t, config, f.cells(f.h.End, 0)[0]), map[bool]string{false: "DELETE /v1/readers/", true: "--add-cell"}[upgraded])
-		})
-	}
-}
-
 // withSecondDropped returns a database that has dropped that cell by minute 2, and is closed through minute 3.
 func withSecondDropped(t *testing.T, level int) (*fleet, Config) {
 	f, config := newFleet(twoTenants(6, []int{0, 4}, []int{0})), tempDB(t)

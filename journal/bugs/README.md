@@ -977,7 +977,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3302](bug-3302-an-overfull-table-forgot-at-its-start.md) | agent | closed | an overfull table forgot running sandboxes at its start | `TestBug3302AnOverfullTableForgetsNoSandboxWhoseLeaseRanOutInARestart` |
 | [3303](bug-3303-the-table-had-no-bound.md) | agent | closed | some events took unbounded room in the table | `TestBug3303RenewsOfUnknownSandboxesDoNotFillTheTableForGood` |
 | [3304](bug-3304-the-python-example-was-marked.md) | trackers | closed | the Python example's changes were marked after an agent's restart | `TestExampleDaemons` |
-| [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | **open** | with no tracker, a suspension was charged in silence | `TestBug3305ASuspensionIsFreeWithNoTracker` |
+| [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | **open** | with no tracker, a suspension was charged |  |
 | [3320](bug-3320-a-replacement-lost-the-id-prefix.md) | biller | closed | a replacement database lost the id prefix | `TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2` |
 | [3321](bug-3321-a-recovered-cell-took-a-mistyped-database.md) | biller | closed | a recovered cell took a mistyped database | `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase` |
 | [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase` |
@@ -1069,7 +1069,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [4300](bug-4300-a-planted-fault-that-was-true.md) | blackbox | closed | two of the black-box check's planted faults could be true |  |
 | [4360](bug-4360-a-dropped-rack-read-the-whole-log.md) | agent | closed | a dropped rack read the whole log | `TestBug4360ADroppedJournalReadsNoLogForItsOwnLastEvents` |
 | [4361](bug-4361-the-checker-wanted-an-epoch-named-before-it-began.md) | simulator | closed | the checker wanted an epoch named before it began | `TestBug4361OnlyAnEpochThatEnrolledAfterACutNeedNotBeNamedInIt` |
-| [4362](bug-4362-a-trickle-of-backlog-from-each-cell.md) | store | **open** | a trickle of backlog from each cell | `TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare` |
+| [4362](bug-4362-a-trickle-of-backlog-from-each-cell.md) | store | closed | a trickle of backlog from each cell | `TestBug4362ABacklogWaitsForABillerThatHasLittleTimeToSpare` |
 | [4400](bug-4400-a-long-listing-in-short-windows-stalls-the-biller.md) | biller | closed | a long listing in short windows stalled the biller | `TestBug4400AListingCostsTheSameForAnyNumberOfWindows` |
 | [4401](bug-4401-a-restored-collector-dropped-its-refused-meters-in-quadratic-time.md) | collect | closed | a restored collector dropped its refused meters in quadratic time |  |
 | [5000](bug-5000-replacement-takes-the-wrong-ids.md) | biller | closed | a replacement takes a trial database's ids | `TestBug5000ANewDatabaseDoesNotGuessWhoseIDsItTakes` |
@@ -1103,9 +1103,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5031](bug-5031-a-long-absence-charged-a-dead-sandbox.md) | trackers | closed | a long absence was charged for a dead sandbox |  |
 | [5032](bug-5032-an-end-as-of-now-charged-the-absence.md) | trackers | closed | an end as of now charged a daemon's absence |  |
 | [5033](bug-5033-a-quick-reboot-charged-the-outage.md) | agent | closed | a quick reboot charged the outage |  |
-| [5034](bug-5034-a-reboot-with-no-event-was-charged.md) | agent | **open** | a reboot was charged if no event followed it | `TestBug5034ARebootEndsTheChargeThoughNoEventFollows` |
+| [5034](bug-5034-a-reboot-with-no-event-was-charged.md) | agent | closed | a reboot was charged if no event followed it |  |
 | [5035](bug-5035-a-daemon-in-a-time-namespace.md) | trackers | closed | a daemon in a time namespace was misdated |  |
-| [5036](bug-5036-a-slow-clock-in-an-absence-is-unmarked.md) | agent | **open** | a clock that is slow only in the agent's absence leaves no mark |  |
+| [5036](bug-5036-a-slow-clock-in-an-absence-is-unmarked.md) | agent | closed | a clock that was slow only in the agent's absence left no mark |  |
 | [5040](bug-5040-a-trial-beside-a-paid-plan.md) | delivery | closed | a trial beside a paid subscription dropped its corrections | `TestBug5040ATrialBesideAPaidSubscriptionMakesNothingFree` |
 | [5041](bug-5041-a-new-price-made-paid-time-free.md) | delivery | closed | a new price made another product's trial cover paid time | `TestBug5041ANewPriceMakesNoEarlierTimeFree` |
 | [5042](bug-5042-an-unbilled-tenant-lost-its-refund.md) | delivery | closed | a tenant that became unbilled lost its refund | `TestBug5042ARefundOfATenantThatIsNowUnbilledIsListed` |
@@ -1129,7 +1129,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5100](bug-5100-billers-take-turns-in-a-backlog.md) | biller | closed | a biller and its standby took turns in a backlog, and closed nothing | `TestBug5100AStandbyNeverMakesClosingSlower` |
 | [5101](bug-5101-billers-take-turns-in-a-slow-close.md) | biller | closed | a biller and its standby took turns in a slow close | `TestBug5101AWindowThatIsSlowToStageClosesWithAStandby` |
 | [5102](bug-5102-the-transcript-starves-the-save.md) | biller | closed | the transcript starved the save that a close waited for | `TestBug5102SavesDoNotQueueBeforeASlowDatabase` |
-| [5103](bug-5103-passed-hosts-never-catch-up.md) | biller | closed | passed hosts never caught up | `TestBug5103PacingEndsWhilePassedHostsGainNothingByIt` |
+| [5103](bug-5103-passed-hosts-never-catch-up.md) | biller | closed | passed hosts never caught up | `TestBug5103PassedHostsCatchUpWheneverWaitingWould` |
 | [5104](bug-5104-late-renews-cost-ever-more.md) | biller | closed | late renews cost more and more | `TestBug5104EventsThatAreAlwaysLateNeedNothingOfTheirSandboxsPast` |
 | [5105](bug-5105-adjustments-outgrow-the-memory.md) | biller | closed | a return's adjustments outgrew the memory | `TestBug5105AWindowsAdjustmentsNeedNotFitInMemory` |
 | [5106](bug-5106-a-lagging-cell-makes-every-close-save.md) | biller | closed | a cell that lagged made every close wait for a save | `TestBug5106ACellThatLagsMakesNoCloseWaitForASave` |
@@ -1162,7 +1162,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5208](bug-5208-restore-forgets-a-cell-below-level-3.md) | biller | **open** | below level 3, a restore can forget a cell | `TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother` |
 | [5210](bug-5210-late-epoch-is-not-named.md) | store | **open** | a host that enrols after a cut is named in no window | `TestBug5210ACutNamesAHostThatEnrolsLateWithEarlierEvents` |
 | [5300](bug-5300-a-refused-upgrade-raised-the-level.md) | store | closed | a refused `cell upgrade` raised the level | `TestBug5300ACellOfTheLastReleaseAtLevel2GoesStraightToLevel4` |
-| [5320](bug-5320-a-late-take-whose-answer-is-lost-twice.md) | trackers | **open** | a late take runs free if its answer is lost twice |  |
+| [5320](bug-5320-a-late-take-whose-answer-is-lost-twice.md) | trackers | closed | a late take ran free if its answer was lost twice |  |
 | [5321](bug-5321-an-end-as-of-now-in-a-resumed-history.md) | trackers | **open** | an end as of now charges an absence if it waits for the next agent |  |
 | [5380](bug-5380-a-test-waited-for-a-generation-to-end.md) | archive | closed | a test of the archiver waited for a generation to end | `TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest` |
 | [5381](bug-5381-a-test-had-to-outrun-a-renew.md) | trackers | closed | a test of the Python tracker had to outrun a renew |  |
@@ -1190,3 +1190,16 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5543](bug-5543-an-upgrade-in-a-time-namespace-looked-like-a-reboot.md) | agent | closed | a Go daemon's upgrade in a time namespace looked like a reboot |  |
 | [5560](bug-5560-copy-of-an-earlier-release-has-no-home.md) | biller | closed | a copy of a database of 0.6.0 still changes its original | `TestBug5560ACopyThatHasNoHomeYetTakesItsOriginals` |
 | [5561](bug-5561-from-after-a-recovery-without-bills.md) | biller | closed | after a recovery without bills, --from loses a passed host | `TestBug5561AfterARecoveryWithoutBillsTheNewFlagShowsHowTheOldDatabaseMayHaveClosed` |
+| [5600](bug-5600-each-late-name-asks-the-archive.md) | biller | closed | each new name of a return asked the archive | `TestBug5600OnlyALateNameThatHasLatelyLeftAsksTheArchive` |
+| [5601](bug-5601-a-restless-sandbox-keeps-every-step.md) | biller | closed | a restless sandbox kept every step | `TestBug5601ARestlessSandboxKeepsOnlyItsLastFewSteps` |
+| [5620](bug-5620-a-backlog-begins-unpaced.md) | store | closed | a passed host's backlog began at full speed | `TestBug5620APassedHostsBacklogWaitsFromItsFirstBatch` |
+| [5640](bug-5640-a-return-wrote-a-transcript-and-then-a-save.md) | biller | closed | a return wrote a long transcript, and then waited for a save anyway | `TestBug5640OnlyALegWithTooManyLateEventsIsGivenUp` |
+| [5641](bug-5641-a-successor-wrote-a-whole-returns-history.md) | biller | closed | a successor wrote a whole return's history before it closed | `TestBug5641ASuccessorHasLittleHistoryToWrite` |
+| [5642](bug-5642-an-awaited-return-waited-for-its-transcript.md) | biller | closed | an awaited return waited for its own transcript | `TestBug5642ABacklogThatOutweighsTheBookIsNotTranscribed` |
+| [5660](bug-5660-a-long-wait-slowed-a-takeover.md) | biller | closed | the longer a standby had waited, the slower its first close | `TestBug5660AStandbyKeepsNothingOfItsEmptyPours` |
+| [5680](bug-5680-idle-rates-end-prepayment.md) | biller | closed | idle rates ended prepayment within a long window | `TestBug5680StoppedSandboxesLeaveTheirRatesMemory` |
+| [5700](bug-5700-aged-sandboxes-outgrew-the-memory.md) | biller | closed | aged sandboxes outgrew the memory | `TestBug5700ALargeStateKeepsNoPastInMemory` |
+| [5720](bug-5720-a-forgotten-sandboxs-note-was-saved-for-ever.md) | agent | closed | a forgotten sandbox's note was saved for ever |  |
+| [5802](bug-5802-a-reboot-marked-a-sandbox-that-only-had-meters.md) | agent | closed | a reboot marked a sandbox that only had meters on that host |  |
+| [5804](bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md) | agent | closed | a suspension in the agent's absence freed time that ran |  |
+| [5840](bug-5840-the-checker-ignores-a-renew-after-its-last-window.md) | simulator | **open** | the checker ignores a renew after its last window | `TestBug5840ALedgerHeedsARenewThatAdjustsItsLastWindow` |

@@ -4,16 +4,18 @@
 
 **Found by.** A model that read the manual and the journal of 0.6.0.
 
-**Showed.** A database is restored from before `--add-cell`, and started without that cell's `--store`. It records a setback, and closes windows without the cell. This was reasoned, and not run on real processes.
+**Showed.** A database is restored from before `--add-cell`, and started without that cell's `--store`. It records a setback, and closes windows without the cell.
 
 **Cause.** A cell below level 3 has no record of a database but its position, which lists no cells.
 
-**Fix.** Such a cell's log may hold nothing new, but it keeps each position's owner, which is free text after the dot. A database of several cells now takes an owner that has their number. One that finds a higher number than its own exits before it closes a window, and says to add the other cells.
+**Open.** Such a cell's log may hold nothing new. `cell upgrade` ends it.
 
-**Cost.** One change of owner, at the first start on such cells and after each `--add-cell`.
+**Tried.** `f1a8c356` put the number of cells in the owner of the database's position, and a database with fewer exited. That refused the plain case on real cells of level 2. It was undone, since a model then found these on real processes:
 
-**Left.** The refusal cannot name the cell, and a forgotten cell that is also destroyed gets no listed loss. Nothing shows a cell that only 0.6.0 had billed, if the restore comes before any start of 0.7.0.
+| Reported as | What happened |
+| --- | --- |
+| 5850 | If the forgotten cell is gone, the error's remedy deletes the only record of how far the database had closed. A closed row then changed with no setback. Record the setback before refusing. |
+| 5851 | A database had moved, and its old position was deleted. A trial copy at the old path then added a cell, and the sound database was refused. |
+| 5852 | A cell was still forgotten by `--new-db` with a `--store` left out, and by an old file at the path from which the database had moved. |
 
-**Rejected.** Refusing every setback on such a cell would stop sound databases. The first test of this bug asked for that, since its position had no evidence of a second cell.
-
-**Test.** `TestBug5208…` in `internal/biller`, with stand-ins for the cells.
+**Test.** `TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother` is expected to fail.

@@ -30,7 +30,7 @@ type Pin struct {
 	Reader string `json:"reader"`
 	// IDPrefix begins the id of each row in the stream.
 	IDPrefix string `json:"id_prefix,omitzero"`
-	// Branch is text that changes each time that the database is found to have gone back. See Owner and witness.Branch.
+	// Branch is random text that changes each time that the database is found to have gone back. See Owner.
 	Branch string `json:"branch,omitzero"`
 	// Home is an Owner that the database has had. A copy or a database that has moved is in another place.
 	Home     string          `json:"home,omitzero"`

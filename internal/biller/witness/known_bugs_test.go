@@ -1,8 +1,10 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -20,4 +22,15 @@ func TestBug5207TheDatabasesOfTwoOldCellsHaveDifferentIDs(t *testing.T) {
 		wrong = fmt.Errorf("both have the prefix %q", prefixes[0])
 	}
 	testkit.KnownBug(t, 5207, wrong)
+}
+
+// The database had added a second cell, and closed through 9. The first cell has only its position.
+func TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother(t *testing.T) {
+	restored := Own{Database: cell.Database{Owner: "db-00000001", ID: "a", Cells: []cell.BilledCell{{ID: 1}}, ClosedThrough: 5, Frontier: 5}, Window: time.Microsecond}
+	position := cell.ReaderStatus{Reader: cell.Reader{Name: "a", Owner: restored.Owner}, ClosedThrough: 9}
+	var wrong error
+	if _, err := Compare(restored, cell.Testimony{Level: cell.SecondLevel, Readers: []cell.ReaderStatus{position}}, true); err == nil {
+		wrong = errors.New("it goes on without the second cell")
+	}
+	testkit.KnownBug(t, 5208, wrong)
 }

@@ -112,9 +112,6 @@ func Compare(own Own, t cell.Testimony, starting bool) (v Verdict, err error) {
 	setback := bills.Setback{From: own.ClosedThrough}
 	var heardAt, closing event.Time
 	for _, d := range known {
-		if starting && own.hasFewerCells(d, t) {
-			return Verdict{}, errUncounted(own, d.Owner, t)
-		}
 		var ahead bool
 		switch {
 		case d.Owner == own.Owner:
@@ -135,7 +132,6 @@ func Compare(own Own, t cell.Testimony, starting bool) (v Verdict, err error) {
 			setback.Through, setback.HeardAt = max(setback.Through, d.Frontier), max(setback.HeardAt, d.HeardAt)
 		}
 	}
-	v.NewOwner = v.NewOwner || starting && own.isUncounted(t)
 	published := max(t.Published.Window(own.Window), t.BilledThrough, closing)
 	switch {
 	case setback.Through != event.Unset:
