@@ -60,7 +60,7 @@ Runs were single, and equal ones differed by a third, so these are from the prof
 | A tail finds its table by the host's number. | 108 → 31 ns |
 | `Time.Sub` leaves out the `time` package. | 3% of folding |
 | A stream keeps no table of host names, and finds an entry's tables together. | Not timed: the benchmark has no stream. Following tables is still 5% of `big-fleet`'s biller. |
-| A set that is in memory is found without the lock, and a new form's definitions are prefetched. | Folding 36 → 23 CPU-s, in `hot-tenant` with 8 GiB |
+| A set that is in memory is found without the lock, and a new form's definitions are prefetched. The first was undone: with a million sets in 256 MiB, it raised the peak from 238 MiB to between 272 and 291. | Folding 36 → 23 CPU-s together, in `hot-tenant` with 8 GiB. The prefetch was not timed alone. |
 | Older steps are archived at once. | 103 bytes for each aged sandbox |
 
 `BenchmarkBacklog/awaited` took 191 and 188 ns an event before, and 196 and 176 after.

@@ -20,19 +20,17 @@ type Table struct {
 	MaxBytes int64
 	Scratch  func() (memory.Scratch, error)
 
-	// byHash is open-addressed, and at most half full. A set that is in memory is found without the lock.
-	byHash   atomic.Pointer[index]
+	recent   [1024]atomic.Pointer[entry] // by hash, so that a common set is found without the lock
 	byNumber atomic.Pointer[[]atomic.Pointer[entry]]
 	bytes    atomic.Int64
 
 	mu       sync.Mutex
-	last     Number // the highest that has been given out
+	byHash   []Number // open-addressed, and at most half full
+	last     Number   // the highest that has been given out
 	free     []Number
 	overflow overflow
 	loans    loans
 }
-
-type index []atomic.Pointer[entry]
 
 type entry struct {
 	text   string // or "", if the file has it
@@ -67,49 +65,39 @@ func (t *Table) Number(text []byte, until event.Time) Number {
 		return 0
 	}
 	hash := xxh3.Hash(text)
-	if _, e := t.index().find(hash, func(e *entry) bool { return e.text == string(text) }); e != nil && e.hold(until) {
+	recent := &t.recent[hash%uint64(len(t.recent))]
+	if e := recent.Load(); e != nil && e.text == string(text) && e.hold(until) {
 		return e.number
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if 2*t.len() >= len(t.index()) {
+	if 2*t.len() >= len(t.byHash) {
 		t.reindex()
 	}
-	slot, e := t.index().find(hash, func(e *entry) bool { return t.textOf(e) == string(text) })
-	if e == nil {
-		e = t.newEntry(text, hash)
-		t.add(e)
-		slot.Store(e)
+	slot := t.slot(hash, func(e *entry) bool { return e.hash == hash && t.textOf(e) == string(text) })
+	if *slot == 0 {
+		*slot = t.add(t.newEntry(text, hash))
 	}
+	e := t.entries()[*slot].Load()
 	e.hold(until)
+	recent.Store(e)
 	return e.number
 }
 
-func (t *Table) index() index {
-	if slots := t.byHash.Load(); slots != nil {
-		return *slots
-	}
-	return nil
-}
-
-// find returns the first slot for a hash that is empty, or whose entry has that hash and matches. An empty index has none.
-func (x index) find(hash uint64, matches func(*entry) bool) (*atomic.Pointer[entry], *entry) {
-	for i := hash; len(x) > 0; i++ {
-		slot := &x[i%uint64(len(x))]
-		if e := slot.Load(); e == nil || e.hash == hash && matches(e) {
-			return slot, e
+// slot returns the first slot for a hash that is empty, or whose entry matches.
+func (t *Table) slot(hash uint64, matches func(*entry) bool) *Number {
+	for i := hash; ; i++ {
+		if slot := &t.byHash[i%uint64(len(t.byHash))]; *slot == 0 || matches(t.entries()[*slot].Load()) {
+			return slot
 		}
 	}
-	return nil, nil
 }
 
 func (t *Table) reindex() {
-	slots := make(index, 3*t.len()+16)
+	t.byHash = make([]Number, 4*t.len()+16)
 	for e := range t.all {
-		slot, _ := slots.find(e.hash, func(*entry) bool { return false })
-		slot.Store(e)
+		*t.slot(e.hash, func(*entry) bool { return false }) = e.number
 	}
-	t.byHash.Store(&slots)
 }
 
 func (t *Table) newEntry(text []byte, hash uint64) *entry {
@@ -124,7 +112,7 @@ func (t *Table) newEntry(text []byte, hash uint64) *entry {
 }
 
 // add gives an entry its number.
-func (t *Table) add(e *entry) {
+func (t *Table) add(e *entry) Number {
 	if n := len(t.free); n > 0 {
 		e.number, t.free = t.free[n-1], t.free[:n-1]
 	} else {
@@ -140,6 +128,7 @@ func (t *Table) add(e *entry) {
 	}
 	t.entries()[e.number].Store(e)
 	t.bytes.Add(int64(entryBytes + len(e.text)))
+	return e.number
 }
 
 func (t *Table) entries() []atomic.Pointer[entry] {
