@@ -1202,4 +1202,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5720](bug-5720-a-forgotten-sandboxs-note-was-saved-for-ever.md) | agent | closed | a forgotten sandbox's note was saved for ever |  |
 | [5802](bug-5802-a-reboot-marked-a-sandbox-that-only-had-meters.md) | agent | closed | a reboot marked a sandbox that only had meters on that host |  |
 | [5804](bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md) | agent | closed | a suspension in the agent's absence freed time that ran |  |
+| [5820](bug-5820-a-standby-begins-again-after-adopting.md) | biller | **open** | a standby begins again after adopting | `TestBug5820AnAdoptionFreesTheStandbysScratchFile` |
 | [5840](bug-5840-the-checker-ignores-a-renew-after-its-last-window.md) | simulator | **open** | the checker ignores a renew after its last window | `TestBug5840ALedgerHeedsARenewThatAdjustsItsLastWindow` |
