@@ -1200,6 +1200,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5680](bug-5680-idle-rates-end-prepayment.md) | biller | closed | idle rates ended prepayment within a long window | `TestBug5680StoppedSandboxesLeaveTheirRatesMemory` |
 | [5700](bug-5700-aged-sandboxes-outgrew-the-memory.md) | biller | closed | aged sandboxes outgrew the memory | `TestBug5700ALargeStateKeepsNoPastInMemory` |
 | [5720](bug-5720-a-forgotten-sandboxs-note-was-saved-for-ever.md) | agent | closed | a forgotten sandbox's note was saved for ever |  |
+| [5760](bug-5760-a-million-lines-outgrew-the-memory.md) | biller | closed | the close of a million lines could outgrow the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
 | [5802](bug-5802-a-reboot-marked-a-sandbox-that-only-had-meters.md) | agent | closed | a reboot marked a sandbox that only had meters on that host |  |
 | [5804](bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md) | agent | closed | a suspension in the agent's absence freed time that ran |  |
 | [5820](bug-5820-a-standby-begins-again-after-adopting.md) | biller | **open** | a standby begins again after adopting | `TestBug5820AnAdoptionFreesTheStandbysScratchFile` |

@@ -107,12 +107,13 @@ func (s *shelf) put(data []byte) (chunk, error) {
 	return c, nil
 }
 
-func (s *shelf) get(c *chunk) ([]byte, error) {
+// get returns a chunk's data. If that is in the file, it is read into room, or into new memory if room is too small.
+func (s *shelf) get(c *chunk, room []byte) ([]byte, error) {
 	if c.data != nil {
 		return c.data, nil
 	}
 	defer runtime.KeepAlive(s)
-	data := make([]byte, c.length)
+	data := slices.Grow(room[:0], c.length)[:c.length]
 	if n, err := s.file.ReadAt(data, c.offset); n < len(data) {
 		return nil, scratchError(err)
 	}
@@ -284,6 +285,7 @@ type cursor struct {
 	run *run
 	place
 	data []byte // of the chunk at that place, or nil if it has yet to be fetched
+	room []byte // if set, each chunk is read into it, so an entry's strings last only until the next
 }
 
 func (c *cursor) seek(to place) {
@@ -307,7 +309,7 @@ func (c *cursor) next(e *entry) (ok bool, err error) {
 		return false, nil
 	}
 	if c.data == nil {
-		if c.data, err = c.run.shelf.get(&c.run.chunks[c.chunk]); err != nil {
+		if c.data, err = c.run.shelf.get(&c.run.chunks[c.chunk], c.room); err != nil {
 			return false, err
 		}
 	}

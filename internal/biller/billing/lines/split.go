@@ -78,7 +78,7 @@ func (f *finisher) takeSections(all []sorted, cuts []*entry) error {
 // findParts returns where a List's later parts begin, among so many lines that begin a chunk and come after so many others.
 func (r *run) findParts(chunk, before, count int) (parts []place, err error) {
 	var e entry
-	c := cursor{run: r, place: place{chunk: int32(chunk)}}
+	c := cursor{run: r, place: place{chunk: int32(chunk)}, room: make([]byte, 2*chunkBytes)}
 	for line := before; line < before+count && err == nil; line++ {
 		if c.leaveEnd(); line > 0 && line%PerPart == 0 {
 			parts = append(parts, c.place)

@@ -78,7 +78,7 @@ func (r *TapeReader) Next() (record []byte, list List, err error) {
 		if r.fetched == len(r.tape.run.chunks) {
 			return nil, list, nil
 		}
-		data, err := r.tape.run.shelf.get(&r.tape.run.chunks[r.fetched])
+		data, err := r.tape.run.shelf.get(&r.tape.run.chunks[r.fetched], nil)
 		if err != nil {
 			return nil, list, err
 		}

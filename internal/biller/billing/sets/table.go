@@ -93,8 +93,13 @@ func (t *Table) slot(hash uint64, matches func(*entry) bool) *Number {
 	}
 }
 
+// reindex keeps the old index if its size still suits. A second one would be a tenth of a full table's memory.
 func (t *Table) reindex() {
-	t.byHash = make([]Number, 4*t.len()+16)
+	if size := 3*t.len() + 16; 2*t.len() < len(t.byHash) && len(t.byHash) <= 2*size {
+		clear(t.byHash)
+	} else {
+		t.byHash = make([]Number, size)
+	}
 	for e := range t.all {
 		*t.slot(e.hash, func(*entry) bool { return false }) = e.number
 	}
