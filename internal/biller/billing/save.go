@@ -84,7 +84,7 @@ type Snapshot struct {
 	giveBack  func()          // the numbers of the sets
 }
 
-// Snapshot returns one that must be written before the next is made.
+// Snapshot returns one that must be written. An earlier one may still be under way.
 func (b *Book) Snapshot() (s *Snapshot, err error) {
 	release := b.Guard.Hold()
 	err = b.payThrough(b.totals, b.unfinished(), b.AsOf, b.AsOf)
@@ -112,7 +112,7 @@ func (b *Book) Snapshot() (s *Snapshot, err error) {
 }
 
 // Write adds the Snapshot to the Book's pages, once, and returns how many bytes that took. It may overlap with
-// any of the Book's methods but Snapshot and Discard.
+// any of the Book's methods but Discard.
 func (s *Snapshot) Write(pool spread.Pool, pages history.Store) (written int64, err error) {
 	defer s.giveBack()
 	defer s.sandboxes.Close()

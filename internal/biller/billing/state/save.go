@@ -43,8 +43,8 @@ type Snapshot struct {
 	lasts   []int  // the last part of each page
 }
 
-// Snapshot archives the retired sandboxes, and begins a new file with the others. The last Snapshot must have been
-// written, and the numbers of the sets must stay borrowed until this one has.
+// Snapshot archives the retired sandboxes, and begins a new file with the others. The numbers of the sets must stay
+// borrowed until it has been written.
 func (st *Store) Snapshot() (*Snapshot, error) {
 	const bytesPerPage = 1 << 20
 	if err := st.archive(st.Guard.Beside); err != nil {
@@ -56,6 +56,7 @@ func (st *Store) Snapshot() (*Snapshot, error) {
 	bytes := 0
 	for part := range st.Shards {
 		sh, m := &st.Shards[part], &s.images[part]
+		sh.preserve() // for the last Snapshot, if that is still being written
 		sh.image, m.shard, m.copies = m, sh, &s.copies
 		s.left[part] = st.Departures[part].clone()
 		if bytes += sh.savedBytes() + s.left[part].savedBytes(); bytes >= bytesPerPage {
