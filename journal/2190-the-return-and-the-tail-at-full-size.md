@@ -84,3 +84,27 @@ Times count from the window's true end, and are of the steady window with the me
 - **`big-fleet` needs more than 8 cores.** Its leader's machine was 13% idle over the whole run, with PostgreSQL on it and a heap over its limit. It read most watermarks over 4 s late. A standby on a machine of its own billed the same last slices within a second or two of their ends.
 - **A restart with no standby** was timed only at four million sandboxes, in [2240](2240-a-save-stops-no-billing.md). It took 10.5 and 20.3 s on four cores.
 - **Not run:** `big-cell`, a frozen biller at full size, and a return under hourly windows at full size.
+
+## Beside release 0.6.0
+
+`3b923f02` and the new code ran in turn, three times each, on one quiet machine of 32 cores. Each had its own simulator, TLS and journals in memory, and all but `peak` had PostgreSQL 7 ms away. The new code was `c6315134` for the first two workloads, and `e4b4bc1f` for the others. Every run kept every promise.
+
+| Workload | Figure | 0.6.0 | New |
+| --- | --- | --- | --- |
+| `peak`, 20 s | The slowest close, ms | 473, 434, 438 | 430, 438, 428 |
+| | Replicas' CPU-s for a million events | 13.0, 10.3, 10.7 | 8.6, 8.5, 8.2 |
+| | Landing, p99, ms | 281, 279, 279 | 279, 276, 279 |
+| `real-hour` | The close, ms | 451, 455, 455 | 461, 442, 449 |
+| | Its backlog, s | 16.3, 13.4, 11.7 | 14.2, 15.2, 14.3 |
+| | The biller's MiB | 1,686, 1,662, 1,746 | **2,012, 2,027, 1,988** |
+| `quarter-bill`, 61 s | The slowest close, ms | 1,319, 1,012, 983 | 737, 754, 762 |
+| | The biller's CPU-s for a million events | 2.7, 2.4, 2.6 | 2.0, 2.1, 2.2 |
+| `hot-tenant`, 31 s, twice | The one close, ms | 5,472, 5,702 | 1,044, 1,032 |
+| | Landing, p99, ms | 99, 98 | **112, 111** |
+| A return of 27 million events, at the cutoff | The biller's CPU-s for a million events | 0.62, 0.52, 0.52 | 0.40, 0.40, 0.39 |
+| | The biller's MiB | 834, 830, 860 | **984, 872, 1,065** |
+| The same, by waiting | Billed in, s | 2.6, 2.8, 2.5 | **2.9, 3.3, 2.8** |
+| | The biller's CPU-s for a million events | 0.58, 0.57, 0.55 | **0.61, 1.28, 0.96** |
+| | The biller's MiB | 1,173, 1,321, 1,151 | **1,529, 2,181, 1,593** |
+
+The bold figures are worse, and have not been traced. A return this small does not stall 0.6.0 at the cutoff: both billed it with the next window.

@@ -25,10 +25,30 @@ const (
 	// The program's mapped pages grow to about 16 MiB, though steady work needs about 8. While more than
 	// crowdedBytes are live, as with a large tracker, those pages are given back at this interval.
 	crowdedBytes, releaseEvery = 12 << 20, time.Second / 4
+	// A large request can make this much seem live, for less than passingFor. It must not raise the limit.
+	passingBytes, passingFor = 48 << 20, time.Second
 )
 
 // lastRelease is on the clock of sinceStart. Only followLiveHeap uses it, whose calls follow one another.
 var lastRelease time.Duration
+
+// recentLive is likewise for followLiveHeap alone.
+var recentLive lowWater
+
+// lowWater has the least live heap of two spans, each of which takes at least passingFor.
+type lowWater struct {
+	earlier, current int64
+	since            time.Duration
+}
+
+// least adds a collection's result, and returns the least of both spans.
+func (w *lowWater) least(now time.Duration, live int64) int64 {
+	if now-w.since >= passingFor {
+		*w = lowWater{earlier: w.current, current: live, since: now}
+	}
+	w.current = min(w.current, live)
+	return min(w.earlier, w.current)
+}
 
 // TuneRuntime makes a process that runs only an agent a small guest on its host. GOMAXPROCS and
 // GOMEMLIMIT, if they are set, win.
@@ -50,8 +70,13 @@ func followLiveHeap(before int64) {
 	sample := []gcmetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 	gcmetrics.Read(sample)
 	live, gaps := int64(sample[0].Value.Uint64()), int64(sample[1].Value.Uint64())
-	debug.SetMemoryLimit(memoryLimit(min(live, before), gaps))
-	if now := sinceStart(); live > crowdedBytes && now-lastRelease > releaseEvery {
+	now := sinceStart()
+	settled := min(live, before)
+	if lasting := recentLive.least(now, live); live <= passingBytes {
+		settled = lasting
+	}
+	debug.SetMemoryLimit(memoryLimit(settled, gaps))
+	if live > crowdedBytes && now-lastRelease > releaseEvery {
 		lastRelease = now
 		pages.Release()
 	}

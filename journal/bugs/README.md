@@ -1205,3 +1205,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5804](bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md) | agent | closed | a suspension in the agent's absence freed time that ran |  |
 | [5820](bug-5820-a-standby-begins-again-after-adopting.md) | biller | **open** | a standby begins again after adopting | `TestBug5820AnAdoptionFreesTheStandbysScratchFile` |
 | [5840](bug-5840-the-checker-ignores-a-renew-after-its-last-window.md) | simulator | **open** | the checker ignores a renew after its last window | `TestBug5840ALedgerHeedsARenewThatAdjustsItsLastWindow` |
+| [5841](bug-5841-a-second-snapshot-took-the-firsts-shards.md) | biller | closed | a second snapshot took the first one's shards | `TestP9AnAssumedStopThatRelease01ReadIsPassedOver` |
+| [5842](bug-5842-a-large-request-raised-the-agents-limit.md) | agent | closed | a large request raised the agent's memory limit | `TestTheAgentStaysIn64MiBAtEveryLimit` |
