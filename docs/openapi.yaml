@@ -285,6 +285,8 @@ paths:
       tags: [agent]
       operationId: startTracker
       summary: Start or resume a tracker, and fence any other of its name. With the running tracker's token, add to its history.
+      parameters: &unnamedStops
+        - {name: Plimsoll-Unnamed, in: header, description: "The stops, counted from 1 among the request's changes and with commas between, that are dated after a list of running sandboxes which left theirs out. They do not show that it ran.", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -323,6 +325,7 @@ paths:
       tags: [agent]
       operationId: recordChanges
       summary: Save changes. Sending one again is harmless.
+      parameters: *unnamedStops
       requestBody:
         required: true
         content:

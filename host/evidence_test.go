@@ -412,17 +412,68 @@ func TestBug5320ATakeThatADaemonHasDeniedStaysOld(t *testing.T) {
 }
 
 func TestBug5321AnEndAsOfNowChargesNoAbsenceThoughItWaitsForTheNextAgent(t *testing.T) {
-	s := newScene(t)
-	start := s.confirm(s.named(Start, 1))
-	s.idle(time.Minute)
-	testkit.Check(t, s.restart(tracker.Config{}, false, start))
-	s.idle(time.Second)
-	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, start, s.named(End, 0)))
-	var wrong error
-	if got := billOf(s.events(start.Name)); got.running > sceneLease.Microseconds() {
-		wrong = fmt.Errorf("%d µs are charged", got.running)
+	for _, hasHistory := range []bool{true, false} {
+		for _, when := range []string{"while the agent is down", "after its restart", "after the daemon's next restart"} {
+			s := newScene(t)
+			start := s.confirm(s.named(Start, 1))
+			s.pass(1500 * time.Millisecond)
+			s.idle(time.Minute)
+			var history []Change
+			if hasHistory {
+				history = []Change{start}
+			}
+			testkit.Check(t, s.restart(tracker.Config{}, false, history...))
+			toLastRenew := billOf(s.events(start.Name))
+			s.idle(time.Second)
+			asOfNow := func() Change {
+				end := s.named(End, 0)
+				end.Unnamed = hasHistory
+				return end
+			}
+			if when == "while the agent is down" {
+				history = append(history, asOfNow())
+			}
+			testkit.Check(t, s.restart(tracker.Config{Resumed: when != "after the daemon's next restart"}, false, history...))
+			switch s.advance(time.Millisecond); when {
+			case "while the agent is down":
+				s.confirm(history[len(history)-1])
+			case "after its restart":
+				s.confirm(asOfNow())
+			default:
+				s.confirm(s.named(End, 0))
+			}
+			if got := billOf(s.events(start.Name)); got != toLastRenew {
+				t.Errorf("an end %s, with a history: %v, is billed %+v, want %+v", when, hasHistory, got, toLastRenew)
+			}
+		}
 	}
-	testkit.KnownBug(t, 5321, wrong)
+}
+
+func TestBug6100ATakeThatIsGivenAfterItsStopIsChargedUpToThat(t *testing.T) {
+	for _, name := range []string{"no history", "a history", "a client that resumes"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			history := []Change{s.confirm(s.named(Start, 1))}
+			if s.idle(time.Minute); name == "no history" {
+				history = nil
+			}
+			testkit.Check(t, s.restart(tracker.Config{}, false, history...))
+			if name == "a client that resumes" {
+				testkit.Check(t, s.restart(tracker.Config{Resumed: true}, false, history...))
+			}
+			s.advance(time.Second)
+			start := s.named(Start, 2)
+			s.advance(10 * sceneLease)
+			end := s.named(End, 0)
+			end.Unnamed = true
+			ran := between(start, s.confirm(end))
+			s.confirm(start)
+			s.wantBill(usage{ran, 2 * ran, 0})
+			if list := s.Running(); len(list.Sandboxes) > 0 {
+				t.Errorf("%+v is listed", list.Sandboxes)
+			}
+		})
+	}
 }
 
 // The daemon rightly leaves a dead sandbox unnamed, and then records a new run of that name which began just before.

@@ -7,7 +7,7 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import cast
 
-from plimsoll import Change, Name, Size, Step
+from plimsoll import Change, Name, Size, Step, Uptime
 from plimsoll.outbox import Entry, Outbox
 from plimsoll.schedule import Schedule
 
@@ -158,6 +158,33 @@ class OutboxTest(unittest.TestCase):
         outbox.end_round(asked, [(name, True) for name in names])
         outbox.record(Change(NAMES[0], "end", EPOCH + timedelta(seconds=2)), 2, EPOCH + timedelta(seconds=2))
         self.assertEqual((outbox.ready(), outbox.running()), ([], NAMES[:1]))
+
+    def test_bug_5321_a_stop_is_unnamed_only_if_nothing_has_shown_a_run_since_the_list(self) -> None:
+        def at(second: int) -> datetime:
+            return EPOCH + timedelta(seconds=second)
+
+        def is_unnamed(*given: tuple[Step, int], history: bool = True, named: bool = False, alive: bool | None = None) -> bool:
+            outbox = Outbox(1, [Change(NAMES[0], "start", at(2), Size(1))] * history, NAMES[:named], 0, at(10))
+            outbox.started([])
+            asked, names = outbox.begin_round(at(11), outbox.take_due(1, 10))
+            outbox.end_round(asked, [(name, alive) for name in names if alive is not None])
+            return [outbox.record(Change(NAMES[0], step, at(second), Size(1)), 2, at(20)) for step, second in given][-1].unnamed
+
+        self.assertTrue(is_unnamed(("end", 20)))
+        self.assertTrue(is_unnamed(("hibernate", 20), alive=False))
+        self.assertTrue(is_unnamed(("start", 1), ("resize", 3), ("end", 20)))
+        self.assertFalse(is_unnamed(("end", 9)))
+        self.assertFalse(is_unnamed(("end", 20), history=False))
+        self.assertFalse(is_unnamed(("end", 20), named=True))
+        self.assertFalse(is_unnamed(("end", 20), alive=True))
+        self.assertFalse(is_unnamed(("start", 9), ("end", 20)))
+        self.assertFalse(is_unnamed(("resize", 12), ("end", 20)))
+
+    def test_bug_5321_uptimes_say_whether_a_stop_follows_the_list(self) -> None:
+        for elapsed_ns, second in (9, 1), (11, -1):
+            outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH - timedelta(seconds=9), Size(1))], [], 0, EPOCH, Uptime("b", 10))
+            at = EPOCH + timedelta(seconds=second)
+            self.assertEqual(outbox.record(Change(NAMES[0], "end", at, uptime=Uptime("b", elapsed_ns)), 0, at).unnamed, elapsed_ns > 10)
 
     def test_bug_2010_a_meter_in_the_history_does_not_say_that_its_sandbox_runs(self) -> None:
         meters = [Change(name, "meter", EPOCH, meters={"tokens": 1}) for name in NAMES[:2]]

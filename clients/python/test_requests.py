@@ -7,7 +7,7 @@ import os
 import threading
 import time
 import unittest
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
@@ -28,10 +28,12 @@ class FakeAgent(Agent):
     def __init__(self, boot_id: str = now()[1].boot_id) -> None:
         self.boot_id = boot_id
         self.bodies: list[dict[str, Any]] = []
+        self.unnamed: list[dict[str, Any]] = []
         self.heard_no = threading.Event()
 
-    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
+    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None, unnamed: Sequence[int] = ()) -> dict[str, Any]:
         self.bodies.append(body)
+        self.unnamed += [(body.get("history") or body["changes"])[number - 1] for number in unnamed]
         if body.get("missing"):
             self.heard_no.set()
         return {"stopped": [], "boot_id": self.boot_id, "max_late_ms": self.max_late_ms}
@@ -52,6 +54,14 @@ class RequestsTest(unittest.TestCase):
         tracker = Tracker(agent, history, running=running, lease=timedelta(seconds=0.3), alive=alive)
         self.addCleanup(tracker.close, None)
         return tracker
+
+    def test_bug_5321_a_request_marks_the_stops_that_only_clear_up(self) -> None:
+        agent = FakeAgent()
+        names = NAME, Name("t", "dead")
+        tracker = self.track(agent, [start_of(name) for name in names], running=[NAME])
+        for name in names:
+            tracker.record(Change(name, "end", now()[0]))
+        self.assertEqual([change["sandbox"] for change in agent.unnamed], ["dead"])
 
     def test_bug_1215_a_no_is_dated_after_the_asking(self) -> None:
         agent = FakeAgent()
@@ -87,7 +97,7 @@ class RequestsTest(unittest.TestCase):
         tries: list[datetime] = []
 
         class Late(FakeAgent):
-            def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
+            def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None, unnamed: Sequence[int] = ()) -> dict[str, Any]:
                 tries.append(datetime.now(UTC))
                 if len(tries) < 4:
                     raise Error("unavailable", "away")
@@ -225,7 +235,7 @@ class RequestsTest(unittest.TestCase):
         queued = threading.Event()
 
         class Refusing(FakeAgent):
-            def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
+            def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None, unnamed: Sequence[int] = ()) -> dict[str, Any]:
                 changes = body.get("changes", [])
                 if changes:
                     queued.wait(60)

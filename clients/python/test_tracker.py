@@ -9,7 +9,7 @@ import tempfile
 import threading
 import time
 import unittest
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -36,10 +36,10 @@ class RefusingAgent(Agent):
 
     refusal: Error | None = None
 
-    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
+    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None, unnamed: Sequence[int] = ()) -> dict[str, Any]:
         if self.refusal:
             raise self.refusal
-        return super().tracker_call(method, path, body, line)
+        return super().tracker_call(method, path, body, line, unnamed)
 
 
 class TrackerTest(unittest.TestCase):
@@ -111,6 +111,20 @@ class TrackerTest(unittest.TestCase):
         self.await_renew()
         second.record(end := self.change("end"))
         self.assert_billed(start, end)
+
+    def test_bug_5321_an_end_as_of_now_charges_no_absence_though_the_agent_is_down(self) -> None:
+        first = self.track(alive=lambda _: False)
+        first.record(start := self.change("start"))
+        first.close()
+        eventually(lambda: datetime.now(UTC) - start.at > 2 * LEASE)
+        second = self.track([start])
+        self.kill_agent()
+        with mock.patch("plimsoll.tracker._log"):
+            with self.assertRaises(TimeoutError):
+                second.record(self.change("end"), 0)
+            self.start_agent()
+            second.close(PATIENCE)
+        self.assert_billed(start, start)
 
     def test_bugs_1085_and_2001_equal_meters_count_once_for_each_id(self) -> None:
         first = replace(self.meter(calls=1), at=datetime.now(UTC).replace(microsecond=0))

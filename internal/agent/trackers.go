@@ -111,6 +111,10 @@ func (s *server) trackerHandler(serve func(*hosted.Service, context.Context, hos
 		if err := service.Check(token, starts); err != nil {
 			return err
 		}
+		unnamed, err := hosted.ParseUnnamed(r.Header.Get("Plimsoll-Unnamed"))
+		if err != nil {
+			return err
+		}
 		if starts {
 			limit = maxHistoryBytes
 		}
@@ -135,7 +139,7 @@ func (s *server) trackerHandler(serve func(*hosted.Service, context.Context, hos
 		}
 		reply, err := serve(service, s.appends, hosted.Request{
 			Token: token, Body: whole, Gone: r.Context().Done(), DatesMissing: r.Header.Get("Plimsoll-Missing") == "dated",
-			HasHungUp: func() bool { return link.HasHungUp(r) },
+			Unnamed: unnamed, HasHungUp: func() bool { return link.HasHungUp(r) },
 		})
 		if err == nil {
 			httpapi.Reply(w, reply)

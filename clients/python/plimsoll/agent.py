@@ -50,7 +50,8 @@ class Agent:
         listing: Listing = call(self._address, self._tls, "GET", "/v1/sandboxes")[0]
         return listing
 
-    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None) -> dict[str, Any]:
-        """Makes one of a Tracker's requests, to a path under /v1/trackers/."""
-        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, _TRACKER_HEADERS, timeout=30, line=line)[0]
+    def tracker_call(self, method: str, path: str, body: dict[str, Any], line: Line | None = None, unnamed: Sequence[int] = ()) -> dict[str, Any]:
+        """Makes one of a Tracker's requests, to a path under /v1/trackers/. unnamed has the numbers of the stops that only clear up."""
+        headers = _TRACKER_HEADERS | ({"Plimsoll-Unnamed": ",".join(map(str, unnamed))} if unnamed else {})
+        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, headers, timeout=30, line=line)[0]
         return reply

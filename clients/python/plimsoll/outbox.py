@@ -29,6 +29,7 @@ class Entry:
         self.replayed = 0.0  # likewise, when a history last had it
         self.waits_for = 0  # the round whose answers must be sent first
         self.dated_here = False  # it was dated while this process ran, and so not in an earlier boot
+        self.unnamed = False  # it is a stop that is dated after the daemon's list, of a sandbox that was unnamed
         self.outdated = False  # the agent has said that it is an old change, given again
         self.refusal: Error | None = None
 
@@ -69,6 +70,7 @@ class _Sandbox:
     turned: int = 0  # the last round whose answer differed from the one before
     waits_for: int = 0  # as for its last change
     runs: bool = False  # by the daemon's list, and by the confirmed changes since. A no is only a doubt.
+    unnamed: bool = False  # the history has it, the daemon's list left it out, and no take, resize or yes has shown that it has run since
     latest: _Latest | None = None
 
     def advance_to(self, entry: Entry) -> None:
@@ -90,6 +92,7 @@ class Outbox:
         self.rounds: OrderedDict[int, Round] = OrderedDict()  # with answers to send, oldest first
         self._period = period
         self._began = began  # the history had every change before this time that was not saved
+        self._began_uptime = uptime
         self._sandboxes: dict[Name, _Sandbox] = {}
         self._due = Schedule(period, jitter)
         self._stops: OrderedDict[Name, _Latest] = OrderedDict()  # these tell a take that is given again
@@ -97,11 +100,13 @@ class Outbox:
         self._round_number = _FIRST_ROUND
         for entry in self._first_history:
             if not entry.only_meters:
-                self._sandbox(entry.name).advance_to(entry)
+                sandbox = self._sandbox(entry.name)
+                sandbox.advance_to(entry)
+                sandbox.unnamed = True
         first = Round(_FIRST_ROUND, began, began, dict.fromkeys(running, True), uptime)
         for name in first.answers:
             sandbox = self._sandbox(name)
-            sandbox.runs, sandbox.last, sandbox.turned = True, first, first.number
+            sandbox.runs, sandbox.unnamed, sandbox.last, sandbox.turned = True, False, first, first.number
             self._due.add(name, now)
         if first.answers:
             self.rounds[first.number] = first
@@ -123,6 +128,11 @@ class Outbox:
         latest = sandbox.latest or _Latest(self._began)
         clock_stepped_back = time < latest.at
         entry.in_history = latest.is_followed_by(entry) or clock_stepped_back
+        follows_list = self._follows_list(change, entry)
+        if entry.stops:
+            entry.unnamed = sandbox.unnamed and follows_list
+        elif follows_list or entry.takes and entry.in_history:  # a take may have raced the list
+            sandbox.unnamed = False
         if entry.in_history:
             sandbox.advance_to(entry)
         self._follow_answers(sandbox, entry)
@@ -135,6 +145,12 @@ class Outbox:
         else:
             self._due.add(entry.name, now)
         return entry
+
+    def _follows_list(self, change: Change, entry: Entry) -> bool:
+        """Whether a change happened after the daemon gave its list. Uptimes tell that even if the wall clock has stepped."""
+        if change.uptime and self._began_uptime and change.uptime[0] == self._began_uptime[0]:
+            return change.uptime[1] > self._began_uptime[1]
+        return entry.dated_here if entry.stops else entry.at >= self._began
 
     def _follow_answers(self, sandbox: _Sandbox, entry: Entry) -> None:
         """Makes a change wait for its sandbox's unsent answers, unless all that they say is that the sandbox ran until the change."""
@@ -243,7 +259,7 @@ class Outbox:
             sandbox = self._sandboxes.get(name)
             if not sandbox or sandbox.changed_after >= asked.number:
                 continue
-            last = sandbox.last
+            last, sandbox.unnamed = sandbox.last, sandbox.unnamed and not alive
             if alive and not sandbox.runs and sandbox.kept and not sandbox.kept[-1].stops:  # the daemon's list left it out
                 sandbox.runs, sandbox.turned = True, asked.number  # so no stop takes the place of this yes
             if last and last.number in self.rounds and last.number > sandbox.changed_after and sandbox.alive == alive:

@@ -297,7 +297,7 @@ class Tracker:
     def _put(self, entries: list[Entry], running: list[Name], part: int, more: bool) -> set[Name]:
         body = {"history": [self._as_sent(entry) for entry in entries], "running": [name_json(name) for name in running], "resume": self._resumes}
         try:
-            reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
+            reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False}, entries)
         except Error as failure:
             if failure.code == "not_found" and self._started:
                 raise
@@ -338,10 +338,13 @@ class Tracker:
         if asked:
             self._post_answers(asked)
 
-    def _call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    def _call(self, method: str, path: str, body: dict[str, Any], entries: Iterable[Entry] = ()) -> dict[str, Any]:
+        """entries are the changes that the body has."""
         if self._closed.is_set():
             raise Error("closed", "the tracker is closed")
-        return self._agent.tracker_call(method, self._token + path + self._query, body | ({"seq": next(self._seq)} if path else {}), self._line)
+        body = body | ({"seq": next(self._seq)} if path else {})
+        unnamed = [number for number, entry in enumerate(entries, 1) if entry.unnamed]
+        return self._agent.tracker_call(method, self._token + path + self._query, body, self._line, unnamed)
 
     def _post_changes(self, entries: list[Entry]) -> None:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""
@@ -358,7 +361,7 @@ class Tracker:
     def _offer(self, entries: list[Entry]) -> dict[str, Any] | Error:
         """Returns the reply or the refusal. Only the first change that is refused leaves the queue."""
         try:
-            return self._call("POST", "/changes", {"changes": [self._as_sent(entry) for entry in entries]})
+            return self._call("POST", "/changes", {"changes": [self._as_sent(entry) for entry in entries]}, entries)
         except Error as failure:
             if not failure.changes:
                 raise

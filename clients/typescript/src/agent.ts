@@ -84,9 +84,17 @@ export class Agent {
     return listing;
   }
 
-  /** @internal Makes one of a Tracker's requests, to a path under /v1/trackers/. */
-  trackerCall(method: string, path: string, body: object, signal: AbortSignal, name?: string): Promise<TrackerReply> {
-    const headers = { "Plimsoll-Missing": "dated" }; // a Tracker dates each no after the asking
+  /** @internal Makes one of a Tracker's requests, to a path under /v1/trackers/. unnamed has the numbers of the stops that only clear up. */
+  trackerCall(
+    method: string,
+    path: string,
+    body: object,
+    signal: AbortSignal,
+    name?: string,
+    unnamed: readonly number[] = [],
+  ): Promise<TrackerReply> {
+    const headers: Record<string, string> = { "Plimsoll-Missing": "dated" }; // a Tracker dates each no after the asking
+    if (unnamed.length) headers["Plimsoll-Unnamed"] = unnamed.join(",");
     return this.#call(method, `/v1/trackers/${path}`, { query: { name }, body, headers, signal }, this.#trackerTransport);
   }
 

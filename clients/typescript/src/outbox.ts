@@ -34,6 +34,7 @@ export class Entry {
   replayed = 0; // likewise, when a history last had it
   waitsFor: Round | undefined; // the round whose answers must be sent first
   datedHere = false; // it was dated while this process ran, and so not in an earlier boot
+  unnamed = false; // it is a stop that is dated after the daemon's list, of a sandbox that was unnamed
   outdated = false; // the agent has said that this is an old change, given again
   refusal: PlimsollError | undefined;
 
@@ -79,6 +80,7 @@ class Sandbox {
   turned: Round | undefined; // the last round whose answer differed from the one before
   waitsFor: Round | undefined; // as for its last change
   runs = false; // by the daemon's list, and by the confirmed changes since. A no is only a doubt.
+  unnamed = false; // the history has it, the daemon's list left it out, and no take, resize or yes has shown that it has run since
   latest: Latest | undefined;
 
   advanceTo({ at, change }: Entry): void {
@@ -128,13 +130,17 @@ export class Outbox {
     this.#due = new Schedule(periodMs, jitter);
     this.#firstHistory = history.map((change) => new Entry(change));
     for (const entry of this.#firstHistory) {
-      if (!entry.onlyMeters) this.#sandbox(entry.key).advanceTo(entry);
+      if (entry.onlyMeters) continue;
+      const sandbox = this.#sandbox(entry.key);
+      sandbox.advanceTo(entry);
+      sandbox.unnamed = true;
     }
     this.#firstRound = { number: this.#roundNumber, time: began, answered: began, answers: new Map(running.map((key) => [key, true])) };
     this.#firstRound.uptime = uptime;
     for (const key of running) {
       const sandbox = this.#sandbox(key);
       sandbox.runs = true;
+      sandbox.unnamed = false;
       sandbox.last = this.#firstRound;
       sandbox.turned = this.#firstRound;
       this.#due.add(key, now);
@@ -159,6 +165,9 @@ export class Outbox {
     const latest = sandbox.latest ?? { at: this.#began, ids: new Set() };
     const clockSteppedBack = time < latest.at;
     entry.inHistory = follows(entry, latest) || clockSteppedBack;
+    const mayHaveRacedList = takes(change) && entry.inHistory;
+    if (stops(change)) entry.unnamed = sandbox.unnamed && this.#followsList(entry);
+    else if (mayHaveRacedList || this.#followsList(entry)) sandbox.unnamed = false;
     if (entry.inHistory) sandbox.advanceTo(entry);
     this.#followAnswers(sandbox, entry);
     sandbox.queued++;
@@ -167,6 +176,13 @@ export class Outbox {
     else if (Number(time - entry.at) > 1000 * this.#periodMs) this.#due.hurry(entry.key);
     else this.#due.add(entry.key, now);
     return entry;
+  }
+
+  /** Reports whether a change happened after the daemon gave its list. Uptimes tell that even if the wall clock has stepped. */
+  #followsList({ at, change, datedHere }: Entry): boolean {
+    const listed = this.#firstRound.uptime;
+    if (listed && change.uptime?.boot_id === listed.boot_id) return BigInt(change.uptime.elapsed_ns) > BigInt(listed.elapsed_ns);
+    return stops(change) ? datedHere : at >= this.#began;
   }
 
   /** Makes a change wait for its sandbox's unsent answers, unless all that they say is that the sandbox ran until the change. */
@@ -310,6 +326,7 @@ export class Outbox {
       const sandbox = this.#sandboxes.get(key);
       if (!sandbox || sandbox.changedAfter >= round.number) continue;
       const { last } = sandbox;
+      if (alive) sandbox.unnamed = false;
       const lastChange = sandbox.kept.at(-1)?.change;
       if (alive && !sandbox.runs && lastChange && !stops(lastChange)) {
         sandbox.runs = true; // the daemon's list left it out

@@ -81,7 +81,7 @@ export class Sender {
     const history = entries.map((entry) => this.#asSent(entry));
     try {
       const body = { history, running: running.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
-      const reply = await this.#call("PUT", "", { ...body, resume: this.#resumes });
+      const reply = await this.#call("PUT", "", { ...body, resume: this.#resumes }, entries);
       this.agentBootId = reply.boot_id ?? "";
       this.#maxLateMs = Number(reply.max_late_ms);
       for (const entry of entries) entry.replayed = performance.now();
@@ -134,7 +134,7 @@ export class Sender {
   /** Returns the reply or the refusal. Only the first change that is refused leaves the queue. */
   async #offer(entries: Entry[]): Promise<TrackerReply | PlimsollError> {
     try {
-      return await this.#post("/changes", { changes: entries.map((entry) => this.#asSent(entry)) });
+      return await this.#post("/changes", { changes: entries.map((entry) => this.#asSent(entry)) }, entries);
     } catch (caught) {
       const failure = failureOf(caught);
       const refused = this.#refused(entries, failure);
@@ -174,14 +174,16 @@ export class Sender {
     return this.#post("/alive", { ...dated, alive: names(true), missing: names(false) });
   }
 
-  #post(path: string, body: Record<string, unknown>): Promise<TrackerReply> {
+  #post(path: string, body: Record<string, unknown>, entries: readonly Entry[] = []): Promise<TrackerReply> {
     this.#seq++;
-    return this.#call("POST", path, { ...body, seq: this.#seq });
+    return this.#call("POST", path, { ...body, seq: this.#seq }, entries);
   }
 
-  #call(method: string, path: string, body: Record<string, unknown>): Promise<TrackerReply> {
+  /** The entries are the changes that the body has. */
+  #call(method: string, path: string, body: Record<string, unknown>, entries: readonly Entry[]): Promise<TrackerReply> {
     const { agent, signal, name } = this.#options;
-    return agent.trackerCall(method, this.#token + path, body, signal, name || undefined);
+    const unnamed = entries.flatMap((entry, index) => (entry.unnamed ? [index + 1] : []));
+    return agent.trackerCall(method, this.#token + path, body, signal, name || undefined, unnamed);
   }
 
   /** Returns the first change that a failure names, which its code and message are about. It throws any other failure. */

@@ -73,6 +73,20 @@ hostTest(
   },
 );
 
+hostTest("bug 5321: an end as of now charges no absence, though the agent is down", "absence", [], async (host) => {
+  const first = await host.track({ alive: () => false });
+  const start = host.change("start");
+  await first.record(start);
+  await first.close();
+  await eventually(async () => micros(now().at) - micros(start.at) > 2000n * BigInt(LEASE_MS));
+  const second = await host.track({ history: [start] });
+  await host.service.kill();
+  const saved = second.record(host.change("end"));
+  host.service.start();
+  await saved;
+  assert.equal(await host.billedMicros(), 0n);
+});
+
 hostTest("a long history goes in parts, and its sandboxes run on until a list leaves them out", "parts", [], async (host) => {
   const history = Array.from({ length: 100 }, (_, i) => host.change("start", { sandbox: `${i}${"x".repeat(50_000)}` }));
   await (await host.track({ history, running: history, leaseMs: 30_000 })).close();

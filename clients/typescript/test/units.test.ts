@@ -344,6 +344,30 @@ test("bug 5321: an end waits for the yes that overrules the list", () => {
   assert.deepEqual([outbox.ready(), outbox.running()], [[], [keyOf(start)]]);
 });
 
+test("bug 5321: a stop is unnamed only if nothing has shown a run since the list", () => {
+  const isUnnamed = (at: bigint, { history = true, named = false, alive = false, first = [] as Change[] } = {}) => {
+    const start = changeAt("sb", "start", 2n);
+    const outbox = new Outbox(1, history ? [start] : [], named ? [keyOf(start)] : [], 0, 10n);
+    outbox.started([]);
+    const { round } = outbox.beginRound(11n, outbox.takeDue(1, 10));
+    outbox.endRound(round, [[keyOf(start), alive]]);
+    for (const change of first) outbox.record(change, 2, 20n);
+    return outbox.record(changeAt("sb", "end", at), 2, 20n).unnamed;
+  };
+  const after = (step: Change["step"], at: bigint) => isUnnamed(20n, { first: [changeAt("sb", step, at)] });
+  assert.deepEqual([isUnnamed(20n), after("start", 1n), after("resize", 3n)], [true, true, true]);
+  assert.deepEqual([isUnnamed(9n), after("start", 9n), after("resize", 12n)], [false, false, false]);
+  for (const shown of [{ history: false }, { named: true }, { alive: true }]) assert.equal(isUnnamed(20n, shown), false);
+});
+
+test("bug 5321: uptimes say whether a stop follows the list", () => {
+  const isUnnamed = (elapsed_ns: bigint, at: bigint) => {
+    const outbox = new Outbox(1, [changeAt("sb", "start", 2n)], [], 0, 10n, { boot_id: "b", elapsed_ns: 10n });
+    return outbox.record({ ...changeAt("sb", "end", at), uptime: { boot_id: "b", elapsed_ns } }, 0, at).unnamed;
+  };
+  assert.deepEqual([isUnnamed(9n, 11n), isUnnamed(11n, 9n)], [false, true]);
+});
+
 test("the start asks at once only about what the list leaves out", () => {
   const [named, leftOut] = [changeAt("named", "start", 0n), changeAt("left out", "start", 0n)];
   const outbox = new Outbox(10, [named, leftOut], [keyOf(named)], 0, 0n);

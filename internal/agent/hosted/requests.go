@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -36,6 +38,34 @@ type Request struct {
 	HasHungUp func() bool
 	// DatesMissing says that the client sends its noes apart, with a time from after the asking.
 	DatesMissing bool
+	// Unnamed has the changes, counted from 1, that are tracker.Change.Unnamed.
+	Unnamed map[int]bool
+}
+
+// ParseUnnamed reads Request.Unnamed from its header. It is no field of a change, since an earlier agent would refuse that change.
+func ParseUnnamed(header string) (map[int]bool, error) {
+	if header == "" {
+		return nil, nil
+	}
+	numbers := map[int]bool{}
+	for text := range strings.SplitSeq(header, ",") {
+		number, err := strconv.Atoi(strings.TrimSpace(text))
+		if err != nil || number < 1 {
+			return nil, cell.Errorf(cell.Invalid, "Plimsoll-Unnamed must list changes by their numbers from 1, with commas between, and has %.40q", text)
+		}
+		numbers[number] = true
+	}
+	return numbers, nil
+}
+
+// eachChange returns lists that give each of the request's changes to a function.
+func (in Request) eachChange(use func(tracker.Change) error) decode.TrackerLists {
+	number := 0
+	return decode.TrackerLists{Change: func(c tracker.Change) error {
+		number++
+		c.Unnamed = in.Unnamed[number]
+		return use(c)
+	}}
 }
 
 func (in Request) isGone() bool {
@@ -84,7 +114,7 @@ func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		s.running.newestSeq, s.running.reportedSeq = -1, -1
-		reply, err = s.running.takeHistory(ctx, request, in.Body)
+		reply, err = s.running.takeHistory(ctx, request, in)
 		return err
 	})
 	return reply, err
@@ -126,8 +156,8 @@ func (s *Service) resumeOrReplace(ctx context.Context, token string, request sta
 	return s.replace(ctx, token, cmp.Or(lease, tracker.DefaultLease))
 }
 
-func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) (Reply, error) {
-	stopped := stoppedSet{run: r}
+func (r *run) takeHistory(ctx context.Context, request startRequest, in Request) (Reply, error) {
+	body, stopped := in.Body, stoppedSet{run: r}
 	history := newBatch(body, func(changes []tracker.Change, before int) error {
 		defer stopped.addChanges(changes)
 		err := save(ctx, func(ctx context.Context) error { return r.AddHistory(ctx, changes) })
@@ -138,7 +168,7 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 		}
 		return err
 	})
-	if _, err := read(body, decode.StartForm, decode.TrackerLists{Change: history.add}); err != nil {
+	if _, err := read(body, decode.StartForm, in.eachChange(history.add)); err != nil {
 		return Reply{}, err
 	}
 	if err := history.flush(); err != nil {
@@ -201,14 +231,14 @@ func (s *Service) Changes(ctx context.Context, in Request) (reply Reply, err err
 			return err
 		}
 		s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
-		reply, err = s.running.record(ctx, in.Body)
+		reply, err = s.running.record(ctx, in)
 		return err
 	})
 	return reply, err
 }
 
-func (r *run) record(ctx context.Context, body Body) (Reply, error) {
-	stopped := stoppedSet{run: r}
+func (r *run) record(ctx context.Context, in Request) (Reply, error) {
+	body, stopped := in.Body, stoppedSet{run: r}
 	var refused *cell.Error
 	var outdated []int
 	changes := newBatch(body, func(changes []tracker.Change, before int) error {
@@ -232,7 +262,7 @@ func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 		}
 		return nil
 	})
-	if _, err := read(body, decode.ChangesForm, decode.TrackerLists{Change: addAfterStops(changes)}); err != nil {
+	if _, err := read(body, decode.ChangesForm, in.eachChange(addAfterStops(changes))); err != nil {
 		return Reply{}, err
 	}
 	if err := changes.flush(); err != nil {

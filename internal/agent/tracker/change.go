@@ -71,6 +71,9 @@ type Change struct {
 	UptimeDeduced bool `json:"uptime_deduced,omitzero"`
 	// WaitedMS is for client libraries too. It says how long the change has been in the client's queue.
 	WaitedMS int64 `json:"waited_ms,omitzero"`
+	// Unnamed is for an agent's clients as well. It says that a stop is dated after a list of running sandboxes which left
+	// out its sandbox, although the history had that. The daemon has not said since that the sandbox runs.
+	Unnamed bool `json:"-"`
 	Size
 	// Sizes and Dimensions each replace the sandbox's earlier set whole. A nil map keeps that set, and an empty
 	// map clears it. A Start keeps nothing. A change with Meters needs Dimensions. Those of a meter or a stop apply only to its Meters.

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -32,15 +33,14 @@ type denial struct {
 	Moment
 	first   bool // it was this tracker's first answer about a run that the history had
 	assumed bool // it was no answer: the daemon left that run out of the running sandboxes
-	guessed bool // or rather a client that resumed did, although the journal listed the run
 }
 
-func (c *Core) noteNo(s *sandbox, at Moment, assumed, guessed bool) {
+func (c *Core) noteNo(s *sandbox, at Moment, assumed bool) {
 	if c.noes == nil || len(c.noes) == maxRemembered {
 		c.noes = map[uint64]denial{}
 	}
 	first := s.runs && s.last().has(replayed) && s.lastRenew < c.began.Time && s.found == event.Unset
-	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first, assumed, guessed}
+	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first, assumed}
 }
 
 // overruleFirstNo takes evidence that a sandbox still ran under a change at some time. The biller passes over a no only within
@@ -65,23 +65,43 @@ func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasA
 }
 
 // assumeDeath is for a sandbox that the history has running, and that the daemon has not named. The tracker goes on asking about it.
+// If the journal listed the run, a client that resumed may have left it out by mistake.
 func (c *Core) assumeDeath(s *sandbox, wasListed bool) {
-	s.missing, s.denied = true, true
+	s.missing, s.denied, s.unnamed = true, true, !wasListed || !c.cfg.Resumed
 	c.assumeEnd(s, false)
-	c.noteNo(s, c.lastAssumed, true, wasListed && c.cfg.Resumed)
+	c.noteNo(s, c.lastAssumed, true)
 }
 
-// clearsUp reports whether a change is a stop that is dated after its sandbox's assumed end. The daemon had said that the
-// sandbox did not run, so such a stop does not show that it ran until then. A later history's heard note must not make it seem so.
-func (c *Core) clearsUp(s *sandbox, p *Pending) bool {
-	if p.history || !p.step.Stops() || c.clockWasWrong && !p.prompt {
+// clearsUp reports whether a change is a stop that is dated after the daemon left its sandbox out of the running ones.
+// Such a stop does not show that the sandbox ran until then, and a history's heard note must not make it seem so.
+// Only a client can tell such a stop in a history, or once its agent has restarted.
+func (c *Core) clearsUp(s *sandbox, p *Pending, unnamed bool) bool {
+	switch {
+	case !p.step.Stops():
 		return false
+	case unnamed && (p.history || c.cfg.Resumed):
+		return true
+	case p.history || c.clockWasWrong && !p.prompt || p.event.Time <= c.lastAssumed.Time:
+		return false
+	case len(s.changes) > 0:
+		return s.missing && s.unnamed
 	}
-	if l := c.listed[s.name()]; l != nil && l.assumed && len(s.changes) == 0 {
-		return p.event.Time > c.lastAssumed.Time && !c.cfg.Resumed
+	l := c.listed[s.name()]
+	return l != nil && l.assumed && !c.cfg.Resumed
+}
+
+// overruleClearingUp is for a take that counts. If it was given after its own stop, that stop was taken to only clear up.
+// The stop's note would make a run of over a lease free, so a renew goes just before the note.
+func (c *Core) overruleClearingUp(s *sandbox, take tag) {
+	from, _ := s.around(take)
+	i := slices.IndexFunc(from, func(k *known) bool { return k.kind.IsStop() })
+	if i < 0 || from[i].at != s.clearedUp.Time || s.find(from[i].tag) > s.find(take) {
+		return
 	}
-	no := c.noes[maphash.Comparable(hashSeed, s.name())]
-	return s.missing && no.assumed && !no.guessed && p.event.Time > no.Time
+	if ranUnder := from[i-1]; from[i].at.Sub(ranUnder.at) > c.cfg.Lease {
+		renew := c.say(s, renewal, s.clearedUp.justBefore().justBefore())
+		renew.terms, renew.tag = ranUnder.terms, ranUnder.tag
+	}
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was

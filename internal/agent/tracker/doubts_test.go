@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"cmp"
+	"strconv"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -32,7 +33,9 @@ func (a *absence) billed() (seconds float64) {
 	for batch := a.Next(); batch != nil; batch = a.Next() {
 		for _, e := range batch.Events {
 			e.Time, e.Boot = cmp.Or(e.Time, a.now.Time), a.events[0].Boot
-			a.events = append(a.events, naive.Event{Seq: event.Seq(len(a.events)), Event: e})
+			if running.NameOf(&e) == scripted {
+				a.events = append(a.events, naive.Event{Seq: event.Seq(len(a.events)), Event: e})
+			}
 		}
 		testkit.Check(a.t, a.Settle(batch, make([]journal.Saved, len(batch.Events)), nil))
 	}
@@ -85,5 +88,23 @@ func TestAnUptimeThatOnlyTheOrderGivesMakesNoMeterAnother(t *testing.T) {
 	dated := s.datedByOrder([]Change{meter, {Name: scripted, Step: End, At: atSecond(60).Std()}})[0]
 	if dated.Uptime.BootID == "" || dated.reading() != 0 {
 		t.Errorf("the meter is %+v", dated)
+	}
+}
+
+func TestBug6101AnEndAsOfNowChargesNoAbsenceHoweverManySandboxesHaveDied(t *testing.T) {
+	a := newAbsence(t)
+	for i := range maxRemembered + 1 {
+		start := Change{Name: scripted, Step: Start, At: atSecond(10).Std(), Size: Size{VCPUMilli: 1}}
+		if i > 0 {
+			start.Sandbox += strconv.Itoa(i)
+		}
+		a.Replay([]Change{start})
+	}
+	a.billed()
+	testkit.Must(a.Start(true))
+	a.until(101)
+	a.give(End, 101)
+	if got := a.billed(); got != 0 {
+		t.Errorf("%v s are billed", got)
 	}
 }

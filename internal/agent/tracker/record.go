@@ -37,6 +37,7 @@ type Pending struct {
 	unsigned      []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
 	signsEnd      uint64        // the place of the last of those signs in their queue
 	replacesRun   bool          // it is a take or stop of a sandbox whose last run may have ended at an unknown time
+	clearsUp      bool          // it is such a stop; see Core.clearsUp
 	ifNew         error         // for a resize outside any run: its refusal, unless the journal has it
 	mustBeLast    bool          // see event.Hints
 	aged          bool          // it has meters and grew too old in a queue, so it is sent again with word of that
@@ -244,10 +245,10 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	s = c.getOrAdd(change.Name)
 	c.revive(s, p)
 	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
-	clearsUp := c.clearsUp(s, p)
+	p.clearsUp = c.clearsUp(s, p, change.Unnamed)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
-	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew || clearsUp
+	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew || p.clearsUp
 	return p
 }
 

@@ -122,10 +122,10 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 		s.denied = false
 		c.sayRenew(s, at)
 	case !s.missing:
-		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
+		s.missing, s.denied, s.unnamed, s.proven, s.waiting = true, true, false, false, nil
 		c.sayAnswer(s, missingNote, at)
 		c.doubtResumes(s, at)
-		c.noteNo(s, at, false, false)
+		c.noteNo(s, at, false)
 	}
 }
 

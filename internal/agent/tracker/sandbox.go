@@ -46,6 +46,7 @@ type sandbox struct {
 	lastRenew   event.Time
 	found       event.Time // of the first yes after the last no, if that no came since the last take
 	waiting     *statement // the last renew in the queue, if a later renew may take its place
+	clearedUp   *Moment    // of the last stop that only cleared up, if any
 	tenantBytes uint32
 	changed     uint32 // Core.given at the latest change
 	signed      uint8  // how many of the last breaks it has a sign for
@@ -54,6 +55,7 @@ type sandbox struct {
 	proven      bool   // it has had a renew since the last take, no or break
 	missing     bool   // the daemon's last answer was no, and it has given no take since
 	denied      bool   // likewise, but a take counts only once the journal has shown it to be new
+	unnamed     bool   // if it is missing, that is because the daemon left it out of the running sandboxes
 	scheduled   bool   // it is in a sweep
 	doubted     bool   // it has a place among the missing sandboxes to ask about again
 	trimmed     bool   // it has had more changes than it keeps

@@ -222,6 +222,11 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	if p.followsNo {
 		c.liftDenial(p)
 	}
+	if p.clearsUp {
+		s.clearedUp = new(p.moment())
+	} else if p.step.Takes() && s.clearedUp != nil {
+		c.overruleClearingUp(s, tagOf(p.id))
+	}
 	if s.missing && !p.step.Takes() && !p.replacesRun {
 		wasAssumed := c.overruleFirstNo(s, s.before(tagOf(p.id)), p.event.Time)
 		if wasAssumed && s.runs {
