@@ -16,9 +16,6 @@ import (
 
 // This file gathers the evidence about a biller that closes at the cutoff. Package check judges it.
 
-// longestProof is the longest window that a run waits for, to have the proof of the window before it.
-const longestProof = time.Minute
-
 // sampled reports whether a tenant's rows are checked one by one.
 func (r *run) sampled(tenant string) bool {
 	return r.Workload.AtCutoff() && (r.sample == nil || r.sample[tenant])
@@ -85,7 +82,7 @@ func (b *bills) proofOf(c actor.Closed) (story string) {
 // awaitNextWindow keeps a machine's hosts running for the window that proves the run's last, if that may have closed without some of them.
 func (r *run) awaitNextWindow(ctx context.Context, final event.Time) error {
 	w, now := r.Workload, r.timeline.Load().True()
-	if !w.AtCutoff() || now.Sub(final) < time.Second || w.Window > longestProof {
+	if !w.AtCutoff() || now.Sub(final) < time.Second || !w.AwaitsLastWindow() {
 		return nil
 	}
 	return r.awaitFinal(ctx, now.Add(w.ClockSkew).Window(w.Window).Add(w.Window))
@@ -105,7 +102,7 @@ func (b *bills) awaitComplete(ctx context.Context) error {
 			}
 		}, "--windows", "--from", until.Add(-b.Workload.Window).String())
 		b.Unproven = found == event.Unset
-		if err == nil && b.Unproven && b.Workload.Window <= longestProof {
+		if err == nil && b.Unproven && b.Workload.AwaitsLastWindow() {
 			err = errors.New("there is none yet")
 		}
 		b.BilledUntil = max(until, found)

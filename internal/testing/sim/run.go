@@ -362,6 +362,11 @@ func (r *run) live(ctx context.Context) error {
 		return err
 	}
 	r.narrate("live load has ended; draining and checking")
+	if w := r.Workload; w.Window > workload.ShortWindow && w.AwaitsLastWindow() { // that wait would use up the patience
+		if err := r.sleepUntil(ctx, r.finalWatermark().Sub(r.timeline.Load().Origin)-workload.ShortWindow); err != nil {
+			return err
+		}
+	}
 	var waits errgroup.Group
 	if len(r.Machines) > 1 {
 		waits.Go(func() error {
@@ -409,7 +414,7 @@ func (r *run) finalWatermark() event.Time {
 		last += producer.DefaultMaxSkew
 	}
 	final := r.timeline.Load().Origin.Add(last + w.ClockSkew)
-	if w.Window <= workload.LongestAwaitedWindow {
+	if w.AwaitsLastWindow() {
 		final = final.Window(w.Window).Add(w.Window)
 	}
 	return max(final, w.AccountedUntil(r.timeline.Load().Origin))

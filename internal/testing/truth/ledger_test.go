@@ -190,23 +190,3 @@ func TestLedgerKeepsAFewStepsOfASandboxThatOnlyRenews(t *testing.T) {
 		t.Errorf("%d steps were kept, and %v s charged; %v", kept, got.Running(), err)
 	}
 }
-
-// Under the cutoff, a run counts the adjustments of the window that follows until.
-func TestBug5840ALedgerHeedsARenewThatAdjustsItsLastWindow(t *testing.T) {
-	var got Account
-	ledger := NewLedger(&got, origin.Add(10*time.Second), false)
-	for _, e := range []struct {
-		kind event.Type
-		at   time.Duration
-	}{{event.Claim, 0}, {event.Wake, 8000 * ms}, {event.Hibernate, 7999 * ms}, {event.Renew, 10100 * ms}} {
-		ledger.Add(1, &event.Event{Type: e.kind, Tenant: "t", Sandbox: "s", Time: origin.Add(e.at), Values: terms(time.Minute)})
-	}
-	if err := ledger.Close(); err != nil {
-		t.Fatal(err)
-	}
-	var wrong error
-	if got.Running() != 9.999 {
-		wrong = fmt.Errorf("%v s are owed for a sandbox that ran 9.999", got.Running())
-	}
-	testkit.KnownBug(t, 5840, wrong)
-}

@@ -88,3 +88,14 @@ func TestKeysThatCannotGoTogetherAreRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+// A ledger leaves out later events, but the adjustments that they cause would be counted.
+func TestBug5840ARunAtTheCutoffAccountsPastItsLastEvent(t *testing.T) {
+	const origin = event.Time(1_800_000_000_000_000)
+	for _, window := range []time.Duration{time.Second, 15 * time.Second, 30 * time.Second, time.Minute} {
+		w := Workload{Window: window, Duration: 2 * time.Minute, CloseAt: Cutoff}
+		if until := w.AccountedUntil(origin).Sub(origin); until <= w.End()+Overtime {
+			t.Errorf("with windows of %s, usage is accounted for only %s", window, until)
+		}
+	}
+}

@@ -105,11 +105,11 @@ func (w *Workload) FirstStart(earliest event.Time) event.Time {
 const Overtime = 2 * time.Second
 
 // AccountedUntil is the time up to which usage is checked, if live load starts at origin. That is the end of the last
-// window that ends during live load. If events may correct earlier windows, and windows are short, it is after the last event.
+// window that ends during live load. If events may correct earlier windows, and the run awaits its last window, it is after the last event.
 func (w *Workload) AccountedUntil(origin event.Time) event.Time {
 	until := origin.Add(w.Duration)
 	switch {
-	case w.Window > LongestAwaitedWindow:
+	case !w.AwaitsLastWindow():
 	case w.Tracked(), w.AtCutoff():
 		until = origin.Add(w.End() + Overtime + w.ClockSkew + w.Window)
 	case w.SharesSandboxes():
@@ -118,8 +118,14 @@ func (w *Workload) AccountedUntil(origin event.Time) event.Time {
 	return until.Window(w.Window)
 }
 
-// LongestAwaitedWindow is the longest window that a run waits for the end of.
-const LongestAwaitedWindow = 10 * time.Second
+// AwaitsLastWindow reports whether a run waits for the end of the window that has its last event.
+// Under the cutoff it waits longer, since that window's adjustments complete the windows before it.
+func (w *Workload) AwaitsLastWindow() bool {
+	return w.Window <= ShortWindow || w.AtCutoff() && w.Window <= time.Minute
+}
+
+// ShortWindow is the longest window that every run waits for the end of.
+const ShortWindow = 10 * time.Second
 
 // Lateness is how long before another event of its host, or before the watermark, an event can be placed.
 func (w *Workload) Lateness() time.Duration {
