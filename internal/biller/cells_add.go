@@ -28,6 +28,9 @@ func (s beginning) empty() event.Time { return min(s.first, s.watermark) }
 // another biller has changed the cells meanwhile.
 func (b *biller) addCell(ctx context.Context, n named) error {
 	name := n.status.Cell
+	if err := b.checkWitnesses(ctx); err != nil {
+		return fmt.Errorf("--add-cell %s: %w", name, err)
+	}
 	for warnedAt := time.Now(); ; {
 		reach, err := query(ctx, b, b.db.Reach)
 		if err != nil {
@@ -55,6 +58,24 @@ func (b *biller) addCell(ctx context.Context, n named) error {
 		}
 		clock.Sleep(ctx, pinInterval/10)
 	}
+}
+
+// checkWitnesses fails if a cell that the database bills could not remember a new one, which a restore would then forget.
+func (b *biller) checkWitnesses(ctx context.Context) error {
+	for _, n := range b.roll.heard {
+		if id := n.status.CellID; b.pin.Slot(id) < 0 || b.pin.HasDropped(id) {
+			continue
+		}
+		t, err := b.awaitTestimony(ctx, n, cell.WitnessRequest{})
+		if err != nil {
+			return err
+		}
+		if t.Level < cell.WitnessLevel {
+			return fmt.Errorf("cell %q is below level %d, so it cannot record which cells the database bills, and a restore could forget the new one; "+
+				"nothing was changed. Run `cell upgrade` on that cell first", n.status.Cell, cell.WitnessLevel)
+		}
+	}
+	return nil
 }
 
 // refuseLate refuses a cell whose first event is too early, unless that is because another biller has added it and billed that event.

@@ -100,6 +100,12 @@ func hasDropped(db *billdb.DB) bool {
 	return slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Dropped() })
 }
 
+// remembering raises the first cell to the level that --add-cell needs.
+func remembering(cells []*fakeCell) []*fakeCell {
+	cells[0].memory = witnessing()
+	return cells
+}
+
 func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
 	t.Parallel()
 	testkit.Slow(t)
@@ -113,7 +119,7 @@ func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
 			var billers sync.WaitGroup
 			for _, end := range []event.Time{middle.Add(h.Window), h.End} {
 				billers.Go(func() {
-					cells := cellsOf(h, 1)
+					cells := remembering(cellsOf(h, 1))
 					for _, c := range cells {
 						h.AddEarly(c.pages, rand.New(rand.NewPCG(uint64(i), c.id)))
 					}
@@ -144,7 +150,7 @@ func TestP7ACellIsAddedBehindTheLastCheckpoint(t *testing.T) {
 			return reach.Last > open.Add(10*time.Second)
 		})
 		config.AddCells = []string{second}
-		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
+		testkit.Check(t, billUntil(t.Context(), config, remembering(cellsOf(h, 1)), h.End))
 		checkBills(t, config.DB, h, billingtest.Start)
 	})
 }
@@ -158,8 +164,8 @@ func TestP7ACellIsAddedToADatabaseOfFormat2AsItIsUpgraded(t *testing.T) {
 	h.Cells, h.Journals = 3, append(h.Journals, billingtest.Journal{Cell: 2, Producer: event.Producer{Host: "new", Epoch: 1}, Events: []event.Event{
 		{Type: event.Adopt, Tenant: "t\x00\\2", Sandbox: "sb2", Time: at}, {Type: event.Reap, Tenant: "t\x00\\2", Sandbox: "sb2", Time: at.Add(time.Second)},
 	}})
-	cells := cellsOf(h, 1)
-	cells[1].id = 99 // as when the database was made
+	cells := remembering(cellsOf(h, 1))
+	cells[1].id, cells[1].memory = 99, witnessing() // its id is as when the database was made
 	config.AddCells = []string{"f"}
 	testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 	checkBills(t, config.DB, h, billingtest.Start)
@@ -188,7 +194,7 @@ func TestP7ChangesOfCellsThatWouldLoseEventsAreRefused(t *testing.T) {
 		refused := func(words string, cells []*fakeCell, add, drop string) {
 			t.Helper()
 			config.AddCells, config.DropCells = strings.Fields(add), strings.Fields(drop)
-			if err := billUntil(t.Context(), config, cells, event.MaxTime); err == nil || !strings.Contains(err.Error(), words) {
+			if err := billUntil(t.Context(), config, remembering(cells), event.MaxTime); err == nil || !strings.Contains(err.Error(), words) {
 				t.Errorf("got %v, want %q", err, words)
 			}
 		}

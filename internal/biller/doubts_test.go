@@ -104,7 +104,7 @@ func TestBug2256ACellWithALossInAClosedWindowCannotBeAdded(t *testing.T) {
 	t.Parallel()
 	h, config := twoTenants(4, []int{0}, []int{3}), tempDB(t)
 	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(2))}, minute(2)))
-	cells := cellsOf(h, 1)
+	cells := remembering(cellsOf(h, 1))
 	sealing := &cells[1].pages[cells[1].sealing(minute(2))-1]
 	sealing.Sealed = append(sealing.Sealed, cell.Manifest{Start: minute(1), End: minute(2), Losses: make([]cell.Loss, 1)})
 	config.AddCells = []string{second}
@@ -129,7 +129,7 @@ func TestBug2287ACellWithADropInAClosedWindowCannotBeAdded(t *testing.T) {
 	t.Parallel()
 	h, config := twoTenants(4, []int{0}, []int{3}), tempDB(t)
 	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(2))}, minute(2)))
-	cells := cellsOf(h, 1)
+	cells := remembering(cellsOf(h, 1))
 	sealing := &cells[1].pages[cells[1].sealing(minute(2))-1]
 	sealing.Sealed = append(sealing.Sealed, cell.Manifest{Start: minute(1), End: minute(2), Drops: make([]cell.Drop, 1)})
 	config.AddCells = []string{second}

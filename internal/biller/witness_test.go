@@ -196,6 +196,27 @@ func TestBug2281NoWindowClosesWithoutACellThatARestoreForgot(t *testing.T) {
 	})
 }
 
+func TestBug5208ACellIsAddedOnlyOnceTheOthersCanRememberIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, config := newFleet(twoTenants(6, []int{0}, []int{3})), tempDB(t)
+		f.memories[0].Level = cell.SecondLevel
+		f.bill(t, config, minute(2), 0)
+		restore := backUp(t, config)
+		adding := config
+		adding.AddCells = []string{second}
+		wantRefusal(t, runFor(t, adding, sourcesOf(f.cells(minute(5), 0, 1))...), "Run `cell upgrade`")
+		if cells := pinOf(t, config).Cells; len(cells) != 1 {
+			t.Fatalf("the cells are %+v", cells)
+		}
+
+		f.memories[0].Level = cell.WitnessLevel
+		f.bill(t, adding, minute(5), 0, 1)
+		restore()
+		wantRefusal(t, runFor(t, config, f.cells(f.h.End, 0)[0]), "--add-cell e")
+	})
+}
+
 // withSecondDropped returns a database that has dropped that cell by minute 2, and is closed through minute 3.
 func withSecondDropped(t *testing.T, level int) (*fleet, Config) {
 	f, config := newFleet(twoTenants(6, []int{0, 4}, []int{0})), tempDB(t)

@@ -16,4 +16,4 @@
 
 **What is left.** The restore goes unnoticed if the biller died or was cut off while the leader stayed, or if the cell went down in the 50 ms before it was told. Only a close that waits for its [claim](../2130-ids-without-claims.md) could end the second.
 
-**Test.** `TestBug5066ARestoreOfACloseThatACellWasDownForIsAnUnprovenSetback`, `TestBug5066ACommitIsInDoubtOnlyIfTheLeaderHasChangedSinceItBegan`.
+**Test.** `TestBug5066ARestoreOfACloseThatACellWasDownForIsAnUnprovenSetback`, `TestBug5066ACommitIsInDoubtOnlyIfTheLeaderHasChangedSinceItBegan`. `TestBug5066ARestoreOfACloseThatNoCellHeardOfIsASetback` shows what is left, and is expected to fail.

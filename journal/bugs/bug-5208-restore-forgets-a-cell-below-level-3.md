@@ -8,7 +8,11 @@
 
 **Cause.** A cell below level 3 has no record of a database but its position, which lists no cells.
 
-**Open.** Such a cell's log may hold nothing new. `cell upgrade` ends it.
+**Fix.** `--add-cell` is refused until the database's cells are at level 3, and names `cell upgrade`. Only release 0.5.0 needs a lower level, and it no longer runs beside this one.
+
+**Cost.** A fleet at level 2 must upgrade its cells before it adds one.
+
+**Open** for a cell that an earlier release added below level 3, and for `--new-db` with a `--store` left out. The remaining cell then holds one position, just as if the other had never been billed. `cell upgrade` ends both. Refusing to bill such cells at all would too, but stored data of older releases would then not open without a step that cannot be undone.
 
 **Tried.** `f1a8c356` put the number of cells in the owner of the database's position, and a database with fewer exited. That refused the plain case on real cells of level 2. It was undone, since a model then found these on real processes:
 
@@ -18,4 +22,4 @@
 | 5851 | A database had moved, and its old position was deleted. A trial copy at the old path then added a cell, and the sound database was refused. |
 | 5852 | A cell was still forgotten by `--new-db` with a `--store` left out, and by an old file at the path from which the database had moved. |
 
-**Test.** `TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother` is expected to fail.
+**Test.** `TestBug5208ACellBelowLevel3ShowsThatARestoreHasForgottenAnother` is expected to fail. `TestBug5208ACellIsAddedOnlyOnceTheOthersCanRememberIt` shows the fix.
