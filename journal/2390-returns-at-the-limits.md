@@ -1,3 +1,3 @@
 # 2390: the full-size return under other windows and faults
 
-**The questions.** [2190](2190-the-return-and-the-slowest-closes-at-full-size.md) ran `fleet-return` only with windows of 10 s, a standby, and kills. Do bills go on, and stay right, under the default hourly windows in each closing mode? With a biller that freezes in the return, or has no standby? With many times the tenants and lines, and a distant database? One machine holds at most a quarter of that return.
+**The questions.** [2190](2190-the-return-and-the-tail-at-full-size.md) ran `fleet-return` only with windows of 10 s, a standby, and kills. Do bills go on, and stay right, under the default hourly windows in each closing mode? With a biller that freezes in the return, or has no standby? With many times the tenants and lines, and a distant database? One machine holds at most a quarter of that return.

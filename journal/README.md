@@ -350,6 +350,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1860](1860-the-biller-against-flink.md): The biller against Flink, on the same events. Taken out by 2090.
 - [2000](2000-a-hundred-thousand-hosts.md): 100,000 hosts under one bill, and the other largest runs.
 - [2190](2190-the-return-and-the-tail-at-full-size.md): What holds the fleet's return and a large close, at full size.
+- [2390](2390-returns-at-the-limits.md): The same return under hourly windows, more faults, and a hundred times the tenants.
 - [2320](2320-a-note-that-only-shortens.md): How the biller hears of a reboot that no event follows, and of a suspension.
 - [2440](2440-only-the-client-knows-a-clearing-up.md): How a restarted agent tells an end that only clears up from the end of a run.
 - [2001](2001-the-goals-of-0.6.0.md): Each goal of 0.6.0 with its figure, and every open bug.
