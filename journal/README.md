@@ -316,6 +316,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1352](1352-the-cell-in-a-certificate.md): A replica's certificate names its cell.
 - [715](715-an-agent-with-a-damaged-revocation-list.md): An agent with a damaged revocation list.
 - [650](650-log-that-the-archive-may-give-up.md): Log that the archive may give up.
+- [2410](2410-room-for-a-return.md): Room is set aside for a passed host's burst, and why sealed windows still cannot leave the middle of the log.
 - [651](651-ending-a-jam.md): Ending a jam in a small store.
 - [652](652-a-silent-host.md): What a silent host leaves undecided.
 - [654](654-the-relay-test-on-starved-cores.md): The relay test on starved cores.

@@ -12,6 +12,6 @@ It allowed 32 MiB of backlog for each second, however few hosts were away.
 
 **Cost.** A host that saves faster than that, for longer than `--retain`, may return to a store that lacks room for its backlog.
 
-**What is left.** A longer absence still holds every tenant. Retention frees only a prefix of the log, so the whole backlog must fit behind the events that have passed it. With no horizon, a stall that ends at the host's return would become one that needs an operator. A whole fix needs a way to drop sealed windows from the middle of the log, which has not been tried.
+**What is left.** A longer absence still holds every tenant. Retention frees only a prefix of the log, so the whole backlog must fit behind the events that have passed it. With no horizon, a stall that ends at the host's return would become one that needs an operator. A whole fix needs a way to drop sealed windows from the middle of the log. [Journal 2410](../2410-room-for-a-return.md) says what stands in its way.
 
 **Tests.** `TestBug2078AnAbsenceHoldsOnlyItsOwnTenantsWhileThereIsRoomForItsBacklog`. `TestBug2078AnAbsencePastTheHorizonHoldsOnlyTheHostsOwnTenants` expects the failure that is left.

@@ -36,14 +36,25 @@ type cutter struct {
 	chosenAt time.Duration
 	// heardAt is when the leader last heard any host. troubledAt is when it was last new, overloaded or deaf.
 	heardAt, troubledAt time.Duration
-	// jammed says that the store lacks room, which only the next cut can free.
-	jammed bool
-	tether flow.Tether
+	// jammed says that the store has lacked room since jamBegan, which only the next cut can free.
+	jammed   bool
+	jamBegan time.Duration
+	tether   flow.Tether
 }
 
 func (c *cutter) hear(now clock.Now) {
 	c.watch(false, now)
 	c.heardAt = now.Boot
+}
+
+// noteJam gives a biller time to move its position after a close.
+func (c *cutter) noteJam(awaitsCut bool, now clock.Now) {
+	if !awaitsCut {
+		c.jamBegan = 0
+	} else if c.jamBegan == 0 {
+		c.jamBegan = now.Boot
+	}
+	c.jammed = awaitsCut && now.Boot-c.jamBegan >= reportLag
 }
 
 // watch keeps troubledAt current. excused says that the leader is new, overloaded or slow to commit.
@@ -78,7 +89,7 @@ func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
 	if limit <= from || t.cellClock.Sub(t.head.Watermark()) < passAfter {
 		return event.Unset
 	}
-	t.cutter.jammed = t.room != ample && t.head.AwaitsCut(c.cfg.Retain, window)
+	t.cutter.noteJam(t.room != ample && t.head.AwaitsCut(c.cfg.Retain, window), now)
 	to, passed := c.lowestAwaited(now)
 	if to == event.MaxTime { // no host vouches for the time
 		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag)
@@ -144,6 +155,8 @@ func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 	case t.cutter.jammed && c.heldBack(s):
 		return away
 	case h.Cause == cell.CauseStoreFull: // even if it has been passed, or the bills would go on with no host
+		return awaited
+	case h.Reason == cell.Backlog && s.account.HasBacklog() && c.cutoffRests():
 		return awaited
 	case t.head.Passes(p) && (s.account.HasBacklog() || !slices.Contains(steadyCauses, h.Cause)):
 		return away

@@ -23,10 +23,23 @@ const mostBytesPerSecond = 32 << 20
 // bills wait for what the horizon keeps out, so such hosts are counted.
 const passedBytesPerSecond = 1 << 20
 
+// These are set aside for those hosts besides, since over a short absence one host can save far more than a cell's peak.
+// Any amount is a guess, and stops the bills of a smaller store sooner. See journal/2410-room-for-a-return.md.
+const burstAtCutoff, burstAtFrontier = 256 << 20, 64 << 20
+
 // pastHorizon reports whether a time is too far ahead of the watermark. Retain is never too far,
 // since the store is sized for that much traffic.
 func (c *Core) pastHorizon(at event.Time) bool {
-	return c.outgrowsRoom(at, at.Sub(c.billedAhead()) <= max(c.cfg.Retain, c.id.Window))
+	return c.outgrowsRoom(at, at.Sub(c.billedAhead()) <= max(c.cfg.Retain, c.id.Window)) ||
+		at.Window(c.id.Window) > c.term.head.Cutoff() && c.cutoffRests()
+}
+
+// cutoffRests reports whether the horizon has stopped a cutoff that is billed ahead of the watermark. That then waits for the returning
+// hosts, and no later window begins. Retention keeps the windows that were unsealed at a biller's position, which is the first event
+// of its open window. If that event were a horizon ahead of the watermark, a return would need twice the room.
+func (c *Core) cutoffRests() bool {
+	head := c.term.head
+	return head.Cutoff() > head.Watermark() && c.outgrowsRoom(c.term.cellClock, true) && head.BilledAtCutoff()
 }
 
 // outgrowsRoom is pastHorizon, given whether only the hosts that the bills go on without are to be allowed for.
@@ -36,11 +49,18 @@ func (c *Core) outgrowsRoom(at event.Time, onlyPassed bool) bool {
 	if ahead <= c.cfg.Retain {
 		return false
 	}
-	perSecond := mostBytesPerSecond
+	allowance := ahead.Seconds() * mostBytesPerSecond
 	if t.passed > 0 && onlyPassed {
-		perSecond = t.passed * passedBytesPerSecond
+		allowance = min(allowance, c.burstBytes()+ahead.Seconds()*float64(t.passed*passedBytesPerSecond))
 	}
-	return ahead.Seconds()*float64(perSecond) > float64(t.free-t.reserve)
+	return allowance > float64(t.free-t.reserve)
+}
+
+func (c *Core) burstBytes() float64 {
+	if c.term.head.BilledAtCutoff() {
+		return burstAtCutoff
+	}
+	return burstAtFrontier
 }
 
 // billedAhead is how far windows can be billed: the frontier, or the window of a cutoff that is billed.

@@ -23,7 +23,7 @@ const (
 // that a registered reader has not passed or may read again, or that has an event of an unsealed window.
 // A negative retain says that even the last entry is too old, marked or not. If nothing else needs an entry, Keep is then math.MaxUint64.
 func (l *Ledger) Keep(retain time.Duration) uint64 {
-	return l.keep(retain, func(index uint64) uint64 { return min(index, l.firstUnsealedAt(index)) })
+	return l.keep(retain, func(index uint64) uint64 { return min(index, l.FirstUnsealedAt(index)) })
 }
 
 // keep is Keep, with what a biller at the cutoff needs at its position.
@@ -39,9 +39,9 @@ func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uin
 	return keep
 }
 
-// firstUnsealedAt returns an entry from before the windows that were unsealed at index, or index if no host was passed there.
+// FirstUnsealedAt returns an entry from before the windows that were unsealed at index, or index if no host was passed there.
 // A biller at the cutoff has closed those windows. But to bill their late events it may read them again, as waiting would not have to.
-func (l *Ledger) firstUnsealedAt(index uint64) uint64 {
+func (l *Ledger) FirstUnsealedAt(index uint64) uint64 {
 	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > index })
 	for _, near := range l.marks[max(next-1, 0):min(next+1, len(l.marks))] {
 		if near.Unsealed != 0 {
@@ -109,13 +109,14 @@ func (l *Ledger) Recent(first uint64, limit time.Duration) (index uint64, age ti
 	return first, 0
 }
 
+// mark also marks where the cutoff leaves the watermark or meets it again, since a return can fill a small store within markEvery.
 func (l *Ledger) mark(index uint64, window time.Duration) {
-	now := int64(l.clock)
-	if len(l.marks) > 0 && now-l.marks[len(l.marks)-1].Time < markEvery.Microseconds() {
+	now, passing := int64(l.clock), l.cutoff.at != event.Unset
+	if n := len(l.marks); n > 0 && now-l.marks[n-1].Time < markEvery.Microseconds() && passing == (l.marks[n-1].Unsealed != 0) {
 		return
 	}
 	m := &wire.LedgerMark{Index: index, Time: now}
-	if l.cutoff.at != event.Unset {
+	if passing {
 		m.Unsealed = int64(l.watermark.Window(window))
 	}
 	all := append(l.marks, m)
@@ -123,9 +124,21 @@ func (l *Ledger) mark(index uint64, window time.Duration) {
 	for i := 1; i < len(all); i++ {
 		if i == len(all)-1 || all[i+1].Time-kept[len(kept)-1].Time > (now-all[i+1].Time)/markPrecision {
 			kept = append(kept, all[i])
-		} else if last := &kept[len(kept)-1]; (*last).DefinedFrom == 0 && all[i].DefinedFrom != 0 {
-			*last = withDefinedFrom(*last, all[i].DefinedFrom)
+		} else {
+			kept[len(kept)-1] = covering(kept[len(kept)-1], all[i])
 		}
 	}
 	l.marks = kept
+}
+
+// covering returns m, or a copy of it that also keeps what the next mark did.
+func covering(m, next *wire.LedgerMark) *wire.LedgerMark {
+	if m.DefinedFrom == 0 && next.DefinedFrom != 0 {
+		m = withDefinedFrom(m, next.DefinedFrom)
+	}
+	if m.Unsealed == 0 && next.Unsealed != 0 {
+		m = proto.CloneOf(m)
+		m.Unsealed = next.Unsealed
+	}
+	return m
 }

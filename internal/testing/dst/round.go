@@ -180,6 +180,7 @@ func (w *world) lackOfLogs() string {
 		if _, _, err := s.page(&wire.ReadRequest{Follow: true}); err != nil {
 			return fmt.Sprintf("a log cannot be read: %v", err)
 		}
+		w.check.current.checkKeptForLateEvents(s.replica)
 		if s.FirstIndex() > 1 {
 			w.reached["log with its start dropped"]++
 		}

@@ -21,7 +21,7 @@ var bugs = []bug{
 	// Reading numbered blocks. Each is caught by the test that byHand names, or else by the simulation.
 	{"lookback: a stream is sent no earlier definitions", "store/feed/lookback.go", "data != nil {", "data != nil && false {"},
 	{"lookback: retention drops it", "store/intake/retention.go", "return c.DefinedFrom(keep)", "return keep"},
-	{"lookback: a mark that is thinned out takes it along", "store/ledger/retention.go", " && all[i].DefinedFrom != 0 {", " && false {"},
+	{"lookback: a mark that is thinned out takes it along", "store/ledger/retention.go", " && next.DefinedFrom != 0 {", " && false {"},
 	{"lookback: a read begins at the first entry that is kept", "store/feed/lookback.go", "found && e.DefinedFrom(index) < first:", "found && false:"},
 	{"lookback: a search asks only a segment's own catalog", "store/catalog/search.go", "from := h.definedFrom()", "from := h.first"},
 	{"lookback: a glossary forgets an open generation", "store/feed/definitions.go", "o.began >= g.from && !replaced", "o.began >= g.oldest && !replaced"},
@@ -69,6 +69,11 @@ var bugs = []bug{
 	{"numbers: the lookback is one entry short", "store/ledger/generations.go", "index - g.beginnings[0].index", "max(index-g.beginnings[0].index, 1) - 1"},
 	// A full store.
 	{"room: an adoption lands ahead of a return that cannot follow it", "store/intake/horizon.go", " && !c.wouldOverfill(s)", ""},
+	{"room: nothing is set aside for a burst", "store/intake/horizon.go", "c.burstBytes()+ahead", "ahead"},
+	{"room: the cutoff keeps ahead of a return", "store/intake/cutoff.go", "s.account.HasBacklog() && c.cutoffRests():", "false:"},
+	{"room: live events run ahead of a cutoff that rests", "store/intake/horizon.go", "head.Cutoff() && c.cutoffRests()", "head.Cutoff() && false"},
+	{"room: a biller has no time to move its position", "store/intake/cutoff.go", "now.Boot-c.jamBegan >= reportLag", "true"},
+	{"room: a thinned mark forgets that a host was passed", "store/ledger/retention.go", " && next.Unsealed != 0 {", " && false {"},
 	{"room: the cutoff goes on with no host", "store/intake/cutoff.go", "case h.Cause == cell.CauseStoreFull:", "case false:"},
 
 	// Failover.
@@ -419,6 +424,7 @@ var bugs = []bug{
 	{"cutoff: the feed leaves out an entry that only cuts", "store/feed/selection.go", " || s.Cuts != nil", ""},
 	{"cutoff: the bills move the events of incomplete windows", "agent/shipper/recovery.go", "r.closed = r.closed.Within(complete.With(r.billed))", "_ = complete"},
 	{"cutoff: a passed host takes the bills for proof of a copy", "agent/shipper/outrun.go", "passed.Promised < f.completeBefore", "passed.Promised < f.billedBefore"},
+	{"cutoff: a mark keeps no unsealed window", "store/ledger/retention.go", "m.Unsealed = int64(l.watermark.Window(window))", "m.Unsealed = int64(l.clock.Add(time.Minute))"},
 	{"cutoff: a catalog's stride passes a cut", "store/catalog/build.go", "crosses || e.Cuts != nil ||", "crosses ||"},
 
 	// Grants.
@@ -512,6 +518,11 @@ var byHand = map[string]test{
 	"blackout: two clocks are enough":       {"store/consensus", "TestBug3021NeitherTwoClocksNorAMinorityOfTheVotersStandForACell"},
 
 	"room: an adoption lands ahead of a return that cannot follow it": {"store/intake", "TestBug3861"},
+	"room: nothing is set aside for a burst":                          {"store/intake", "TestBug5108"},
+	"room: the cutoff keeps ahead of a return":                        {"store/intake", "TestBug5108"},
+	"room: live events run ahead of a cutoff that rests":              {"store/intake", "TestBug5108"},
+	"room: a biller has no time to move its position":                 {"store/intake", "TestBug5108"},
+	"room: a thinned mark forgets that a host was passed":             {"store/intake", "TestBug6030"},
 	"room: the cutoff goes on with no host":                           {"store/intake", "TestBug3860"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
