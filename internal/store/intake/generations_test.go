@@ -2,6 +2,7 @@ package intake
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -128,6 +129,18 @@ func TestAGenerationEndsWithItsLifeOrSoonAfterRoomRunsShort(t *testing.T) {
 		if w := r.connect(n.again()).welcome; w.DefinedBytes != 0 {
 			t.Errorf("the welcome offers %d bytes of definitions", w.DefinedBytes)
 		}
+	}
+}
+
+// A recovery that is given the bills states its life again, as a request. Those follow the entry's batches.
+func TestBug6031ALifeThatIsStatedAgainKeepsTheLookbackOfItsEntry(t *testing.T) {
+	r, n := numberingRig(t)
+	n.land(n.next())
+	again := controlling(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: &wire.Life{Id: r.id.Life}}})
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.change(again, done, now) }))
+	at := slices.IndexFunc(r.log, func(e *wire.Entry) bool { return len(e.Batches) > 0 && len(e.Controls) > 0 })
+	if at < 0 || r.log[at].Lookback == 0 {
+		t.Fatalf("entry %d has the block and the life, and no lookback", at+1)
 	}
 }
 

@@ -129,13 +129,13 @@ func (l *Ledger) Control(c *wire.Control) error {
 		before, another := l.life.GetPublishedBefore(), change.BeginLife.Id != l.life.GetId()
 		if another {
 			before = l.life.GetPublished()
+			l.EndGenerations(event.MaxTime + 1) // its entry has no batch, unlike one that states the life again
 		}
 		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished()), PublishedBefore: before}
 		if !change.BeginLife.KeepsBills {
 			l.forgetBills(another)
 		}
 		l.forgetGrants()
-		l.EndGenerations(event.MaxTime + 1)
 	case *wire.Control_Bills:
 		l.takeBills(change.Bills)
 	case *wire.Control_Kept:
