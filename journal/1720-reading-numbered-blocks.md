@@ -30,7 +30,7 @@ Each entry's `lookback` reaches to the oldest open generation. Whatever reads an
 
 A real cell took 6,000 events a second from 300 hosts for 200 s, while its leader was killed twice and paused once. Five clients made 1,365 reads between random cursors: whole, by host, tenant and sandbox, and in JSON pages. Each equalled what one unbroken stream had. The slowest took 1.8 s. Replicas took 539 MiB at most, and 339 MiB in a run with few such reads. With 20 events a second from each host, an event took 43.5 bytes.
 
-- A damaged entry that no peer has now costs more than its own events. A recovery cannot read the later blocks of the generations that it added to, for up to two minutes. Their hosts land them again, so they are lost only with those hosts.
+- A damaged entry that no peer has now costs more than its own events. A recovery cannot read the later blocks of the generations that it added to, for up to two minutes. Their hosts land them again, so they are lost only with those hosts. [Definitions are now repeated](2400-definitions-are-repeated.md).
 - The oldest two minutes that a replica retains may be unreadable, and count as expired.
 
 ## What failed

@@ -211,6 +211,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [1700](1700-hosts-number-their-sandboxes.md): Hosts number their sandboxes in generations, and the leader keeps no table.
 - [1720](1720-reading-numbered-blocks.md): A reader is given its lookback's definitions.
 - [1721](1721-the-store-stops-packing.md): The store stops packing.
+- [2400](2400-definitions-are-repeated.md): Definitions are repeated, so that a damaged sector takes only its own events.
 - [1898](1898-a-second-reading-of-the-readers-tests.md): Whether the tests that numbered blocks changed became weaker.
 
 ## The billing rules

@@ -22,6 +22,7 @@ type Landing struct {
 	Sum      event.Sum
 	Block    []byte
 	Bound    event.Time
+	Repeated []byte
 	// Table has the definitions that a numbered block needs. Tables.Follow sets it, and it is not encoded.
 	Table *generation.Table
 }
@@ -30,7 +31,7 @@ type Landing struct {
 func (l *Landing) Wire() *wire.Landing {
 	return &wire.Landing{
 		Host: string(l.Host), Epoch: uint32(l.Epoch), FirstSeq: uint64(l.FirstSeq), Count: l.Count,
-		Sum: uint64(l.Sum), Block: l.Block, Bound: int64(l.Bound),
+		Sum: uint64(l.Sum), Block: l.Block, Bound: int64(l.Bound), Repeated: l.Repeated,
 	}
 }
 
@@ -42,7 +43,8 @@ func (l *Landing) Append(dst []byte) []byte {
 	dst = appendNumber(dst, 4, uint64(l.Count))
 	dst = appendFixed(dst, 5, uint64(l.Sum))
 	dst = appendSized(dst, 6, l.Block)
-	return appendFixed(dst, 7, uint64(l.Bound))
+	dst = appendFixed(dst, 7, uint64(l.Bound))
+	return appendSized(dst, 8, l.Repeated)
 }
 
 // AppendField appends the landing as a field of an entry.
@@ -110,6 +112,8 @@ func (l *Landing) parse(data []byte) error {
 			l.Block = r.Sized()
 		case 7<<3 | fixed:
 			l.Bound = event.Time(fixed64(&r))
+		case 8<<3 | sized:
+			l.Repeated = r.Sized()
 		default:
 			_, _, size := protowire.ConsumeField(field) // negative for a fault
 			r = varint.NewReader(field)

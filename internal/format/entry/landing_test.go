@@ -11,7 +11,7 @@ import (
 )
 
 func TestALandingIsWrittenAndReadAsTheLibraryWould(t *testing.T) {
-	full := Landing{Host: []byte("h"), Epoch: 2, FirstSeq: 300, Count: 4, Sum: 5, Block: []byte("block"), Bound: 7}
+	full := Landing{Host: []byte("h"), Epoch: 2, FirstSeq: 300, Count: 4, Sum: 5, Block: []byte("block"), Bound: 7, Repeated: []byte("preface")}
 	const unencoded = 1 // Table
 	if fields := full.Wire().ProtoReflect().Descriptor().Fields().Len(); fields != reflect.TypeFor[Landing]().NumField()-unencoded {
 		t.Fatalf("wire.Landing has %d fields", fields)

@@ -30,6 +30,7 @@ func (e *Entry) Sift(data []byte, wanted Wanted, window time.Duration, mayHave f
 			continue
 		}
 		kept := *run.Landing
+		kept.Repeated = nil
 		if kept.Block, err = kept.Plain(); err != nil {
 			return nil, err
 		}

@@ -47,7 +47,7 @@ type change struct {
 // Entries come in order, from the DefinedFrom of the first one whose events are wanted. Those with no definitions may be
 // left out, and the last may come again. A landing may have only a preface for its block.
 //
-// A landing whose definitions were missed or are damaged gets no Table, and neither do the rest of its generation.
+// A landing that has missed every copy of some definition gets no Table, and neither do the rest of its generation.
 // Decoding those fails with generation.ErrUndefined.
 func (t *Tables) Follow(index uint64, e *Entry) {
 	if index == t.index {
@@ -92,11 +92,16 @@ func (t *Tables) findAll(landings []Landing) {
 }
 
 func (t *Tables) follow(l *Landing, o *openTable) {
-	l.Table, _ = o.table.After(l.Block) // whoever decodes the landing meets the fault
+	table, begins := o.table, generation.Begins(l.Block)
+	if len(l.Repeated) > 0 {
+		table, _ = table.After(l.Repeated)
+		begins = begins || generation.Begins(l.Repeated)
+	}
+	l.Table, _ = table.After(l.Block) // whoever decodes the landing meets the fault
 	if l.Table != o.table {
 		t.undo = append(t.undo, change{o, o.table, o.began})
 	}
-	if o.table = l.Table; generation.Begins(l.Block) {
+	if o.table = l.Table; begins {
 		o.began = t.index
 	}
 }

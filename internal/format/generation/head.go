@@ -41,6 +41,13 @@ type Mark struct {
 	Bytes, CRC uint32
 }
 
+// Repeat returns a preface with the last of the definitions that m names.
+func (m Mark) Repeat(last []byte) []byte {
+	const fixed = 16
+	p := preface{from: m.Bytes - uint32(len(last)), to: m, definitions: last}
+	return p.append(make([]byte, 0, fixed+len(last)))
+}
+
 // preface is the start of a block.
 type preface struct {
 	events      int
@@ -93,6 +100,9 @@ func HeadOf(block []byte) (h Head, err error) {
 	}
 	return h, nil
 }
+
+// Definitions returns those that the block adds to its generation.
+func (h *Head) Definitions() []byte { return h.definitions }
 
 // Continues reports whether the block begins a generation, or comes right after the given definitions.
 func (h *Head) Continues(m Mark) bool { return h.continues(m) }

@@ -532,11 +532,14 @@ type Landing struct {
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// These four are absent when there are no events.
-	FirstSeq      uint64 `protobuf:"varint,3,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
-	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	Sum           uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"` // the running checksum after the last event
-	Block         []byte `protobuf:"bytes,6,opt,name=block,proto3" json:"block,omitempty"`
-	Bound         int64  `protobuf:"fixed64,7,opt,name=bound,proto3" json:"bound,omitempty"`
+	FirstSeq uint64 `protobuf:"varint,3,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	Count    uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Sum      uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"` // the running checksum after the last event
+	Block    []byte `protobuf:"bytes,6,opt,name=block,proto3" json:"block,omitempty"`
+	Bound    int64  `protobuf:"fixed64,7,opt,name=bound,proto3" json:"bound,omitempty"`
+	// Only beside a numbered block: a preface with its generation's last earlier definitions, for a survivor that cannot read
+	// their entries. internal/store/ledger/repeats.go has the rule.
+	Repeated      []byte `protobuf:"bytes,8,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +621,13 @@ func (x *Landing) GetBound() int64 {
 		return x.Bound
 	}
 	return 0
+}
+
+func (x *Landing) GetRepeated() []byte {
+	if x != nil {
+		return x.Repeated
+	}
+	return nil
 }
 
 // Clues lets another journal of the host tell a retry of a batch's events from a new event.
@@ -2732,7 +2742,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x10R\x05bound\x12\x1d\n" +
 	"\n" +
-	"landed_seq\x18\x04 \x01(\x04R\tlandedSeq\"\xa4\x01\n" +
+	"landed_seq\x18\x04 \x01(\x04R\tlandedSeq\"\xc0\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2740,7 +2750,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x12\x14\n" +
-	"\x05bound\x18\a \x01(\x10R\x05bound\"N\n" +
+	"\x05bound\x18\a \x01(\x10R\x05bound\x12\x1a\n" +
+	"\brepeated\x18\b \x01(\fR\brepeated\"N\n" +
 	"\x05Clues\x12\x1b\n" +
 	"\town_times\x18\x01 \x03(\rR\bownTimes\x12\x14\n" +
 	"\x05keyed\x18\x02 \x03(\rR\x05keyed\x12\x12\n" +

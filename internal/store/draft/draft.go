@@ -84,9 +84,10 @@ func (d *Draft) Name(p *ledger.Producer, n *wire.Naming) {
 }
 
 // Land adds a batch of p, with the clues to its events' ids, if it has any, and what the batch adds to each window.
-// A landing with no events only raises the bound.
+// A landing with no events only raises the bound. Land sets l.Repeated.
 func (d *Draft) Land(p *ledger.Producer, l *entry.Landing, clues *wire.Clues, windows []ledger.Window) error {
 	resent := l.Count > 0 && d.Head.MayResend(p)
+	l.Repeated = d.Head.Repeated(p, l.Block)
 	if err := d.Head.Land(l); err != nil {
 		return err
 	}

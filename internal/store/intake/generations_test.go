@@ -51,6 +51,22 @@ func (n *numberer) land(b *wire.Batch) {
 	n.rig.leader.Receive(n.session, n.checker.Check(&wire.Up{Batch: b}), n.rig.now)
 }
 
+// swapLeaders has the follower lead, with no restart.
+func (r *rig) swapLeaders() {
+	r.leader.Follow("", r.now)
+	r.leader, r.follower, r.term = r.follower, r.leader, r.term+1
+	r.leader.Lead(r.term, r.now)
+}
+
+// resume connects the host again, and goes on with its generation.
+func (n *numberer) resume() {
+	r := n.rig
+	n.host = r.connect(n.again())
+	n.Resume(generation.Mark{Bytes: n.welcome.DefinedBytes, CRC: n.welcome.DefinedCrc})
+	n.checker = NewChecker(n.id, r.id.Window)
+	n.checker.Resume(n.session)
+}
+
 func (r *rig) lookback() uint64 { return r.log[len(r.log)-1].Lookback }
 
 func TestNoBlockIsNumberedBelowLevel4(t *testing.T) {
@@ -84,13 +100,8 @@ func TestAnUnsoundNumberedBatchIsRefused(t *testing.T) {
 
 func TestAFollowerThatComesToLeadKnowsTheGeneration(t *testing.T) {
 	r, n := numberingRig(t)
-	r.leader.Follow("", r.now)
-	r.leader, r.follower, r.term = r.follower, r.leader, r.term+1
-	r.leader.Lead(r.term, r.now)
-	n.host = r.connect(n.again())
-	n.Resume(generation.Mark{Bytes: n.welcome.DefinedBytes, CRC: n.welcome.DefinedCrc})
-	n.checker = NewChecker(n.id, r.id.Window)
-	n.checker.Resume(n.session)
+	r.swapLeaders()
+	n.resume()
 	b := n.next()
 	n.land(b)
 	if r.settle(); generation.Begins(b.Block) || r.lookback() == 0 {

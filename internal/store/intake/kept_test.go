@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -154,9 +153,7 @@ func TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox(t *testing.T)
 	goBack(true)
 	r.check(r.declareLost(n.host))
 	r.run(5 * time.Second)
-	var wrong error
 	if !r.follower.applied.Landed("h")[run].Has(3) {
-		wrong = errors.New("the intact event is lost with its host")
+		t.Error("the intact event is lost with its host")
 	}
-	testkit.KnownBug(t, 5440, wrong)
 }

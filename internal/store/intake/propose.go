@@ -244,6 +244,8 @@ func (c *Core) take(d *filling, s *Session) {
 			d.copied = append(d.copied, copied{len(d.Entry.Batches), b.Digest})
 		}
 		draft.Must(d.Land(p, &landing, b.Clues, b.Windows))
+		c.term.use(len(landing.Repeated))
+		d.liveBytes += len(landing.Repeated)
 	}
 	if b.Seal {
 		d.Retire(p)

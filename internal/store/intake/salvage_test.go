@@ -314,17 +314,25 @@ func TestP6KeptEventsHoldTheWatermarkUntilTheyAreDeclaredLostToo(t *testing.T) {
 	}
 }
 
-// The damage takes the second of three numbered events. The third was defined either before the damage or in it.
+// The damage takes the second of three numbered events. The third was defined either before the damage or in it, and
+// in the last case the definition has no other copy.
 func TestP1ANumberedEventIsSalvagedUnlessTheDamageHasItsDefinitions(t *testing.T) {
-	for _, definedBefore := range []bool{true, false} {
+	for _, c := range []struct{ definedBefore, repeated bool }{{true, true}, {false, true}, {false, false}} {
 		r, n := numberingRig(t)
-		if !definedBefore {
+		if !c.definedBefore {
 			n.sandbox = "new"
 		}
 		saved := r.now.Wall
 		goBack := r.damaged(func() { n.land(n.next()) })
 		n.land(n.next())
 		r.settle()
+		for _, e := range r.log {
+			for _, b := range e.Batches {
+				if !c.repeated {
+					b.Repeated = nil
+				}
+			}
+		}
 		end := len(r.log)
 
 		goBack(true)
@@ -335,7 +343,7 @@ func TestP1ANumberedEventIsSalvagedUnlessTheDamageHasItsDefinitions(t *testing.T
 		r.leader.Close(h.session)
 		r.run(5 * time.Second)
 		want := []string{"1:2", "1:3"}
-		if !definedBefore {
+		if !c.repeated {
 			want = want[:1]
 		}
 		if got := r.landedSince(end); !slices.Equal(got, want) {

@@ -79,6 +79,7 @@ func (l *Ledger) Clone() *Ledger {
 	}
 	clone.departed, clone.generations = s.departed, l.generations
 	clone.generations.beginnings = slices.Clone(l.generations.beginnings)
+	clone.generations.spacing.sizes = slices.Clone(l.generations.spacing.sizes)
 	for _, p := range s.members {
 		if err := clone.insert(p); err != nil {
 			panic("ledger: " + err.Error())

@@ -18,6 +18,7 @@ type generations struct {
 	beginnings []beginning // in order
 	ended      int         // how many earlier beginnings have been removed
 	beginsNow  bool        // one begins in the entry that has yet to be closed
+	spacing    spacing
 }
 
 type beginning struct {
@@ -29,6 +30,7 @@ type beginning struct {
 type numbering struct {
 	state     generation.State
 	beginning int // its place among all of the ledger's, with those that have ended
+	exposed   exposed
 }
 
 // Generation returns the state that the next numbered block of p must continue, unless it begins a generation.
@@ -50,19 +52,33 @@ func (g *generations) endWhile(ends func(beginning) bool) {
 	}
 }
 
+// follow takes any landing.
 func (g *generations) follow(p *Producer, b *entry.Landing) {
+	g.spacing.open += len(b.Host) + len(b.Block) + len(b.Repeated)
+	n := &p.numbering
+	if n.beginning < g.ended {
+		n.exposed = exposed{}
+	}
+	if !generation.Is(b.Block) {
+		return
+	}
 	h, err := generation.HeadOf(b.Block)
 	if err != nil {
 		return
 	}
-	if p.numbering.state.Follow(&h); generation.Begins(b.Block) {
-		p.numbering.beginning, g.beginsNow = g.ended+len(g.beginnings), true
+	if n.state.Follow(&h); generation.Begins(b.Block) {
+		n.beginning, n.exposed, g.beginsNow = g.ended+len(g.beginnings), exposed{}, true
 	}
+	if n.state.Bytes == 0 { // the generation began before this replica's checkpoint
+		n.exposed = exposed{}
+		return
+	}
+	n.exposed.follow(h.Definitions(), &g.spacing)
 }
 
 // close ends an entry, and returns its Lookback.
 func (g *generations) close(index uint64, clock event.Time) (lookback uint64) {
-	if g.beginsNow {
+	if g.spacing.close(); g.beginsNow {
 		g.beginnings, g.beginsNow = append(g.beginnings, beginning{index, clock}), false
 	}
 	if len(g.beginnings) == 0 {

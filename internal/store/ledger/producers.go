@@ -89,10 +89,10 @@ func (l *Ledger) Land(b *entry.Landing) error {
 	if b.Count > 0 {
 		l.cutoff.landedBehind = l.cutoff.landedBehind || p.Bound < l.cutoff.at
 		p.noteRunEnds(b)
-		l.generations.follow(p, b)
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
 		limitRivals(p, members, p.Seq-event.Seq(b.Count))
 	}
+	l.generations.follow(p, b)
 	p.Bound, l.bounds[p.slot] = b.Bound, b.Bound
 	return nil
 }

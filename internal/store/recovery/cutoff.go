@@ -146,7 +146,8 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 				cut.named[id], known.Seq = true, max(known.Seq, uint64(b.FirstSeq)+uint64(b.Count)-1)
 			}
 			var err error
-			if b.Block, err = b.Plain(); err == nil { // otherwise the damage has its definitions, and only its journal can land it
+			b.Repeated = nil
+			if b.Block, err = b.Plain(); err == nil { // otherwise the damage has every copy of its definitions, and only its journal can land it
 				batches = append(batches, b.Wire())
 			}
 		}

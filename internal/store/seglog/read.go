@@ -162,24 +162,39 @@ func (l *Log) seek(s *segment, f disk.File, index, end uint64) (*scanner, error)
 	for at := from.index; at < index; at++ {
 		h, ok := c.header()
 		if !ok || h.index != at {
-			return nil, l.hole(s, c, index, end)
+			err := l.hole(s, c, at, end)
+			damage, _ := errors.AsType[*DamageError](err)
+			if damage != nil && damage.To < index {
+				at = damage.To
+				continue
+			} else if damage != nil {
+				damage.From = index
+			}
+			return nil, err
 		}
 		c.skip(h.recordBytes())
 	}
 	return c, nil
 }
 
-// hole describes a bad header at or before index, which hides the records up to the next point of the index.
+// hole describes the bad header of index, which c is at. It hides the records up to the next intact header, where it leaves c,
+// or else up to the next point of the index.
 func (l *Log) hole(s *segment, c *scanner, index, end uint64) error {
+	var stretch int64
 	err := l.withPoints(s, func() {
-		if i := s.points.at(index) + 1; i < len(s.points) {
-			end = min(end, s.points[i].index)
+		i := s.points.at(index)
+		if stretch = s.points[i].offset + pointStride; i+1 < len(s.points) { // a record that starts after the stretch has a point
+			end = min(end, s.points[i+1].index)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	return &DamageError{From: index, To: end - 1, Path: l.path(s, segmentSuffix), Offset: c.offset}
+	damage := &DamageError{From: index, To: end - 1, Path: l.path(s, segmentSuffix), Offset: c.offset}
+	if h, ok := c.find(stretch + headerBytes); ok && index < h.index && h.index < end {
+		damage.To = h.index - 1
+	}
+	return damage
 }
 
 // Scrub checks about maxBytes of the log from an index on, and rebuilds any bad index file there.

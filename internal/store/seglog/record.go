@@ -107,18 +107,25 @@ func (c *scanner) data(h header) ([]byte, bool) {
 	return b[headerBytes:], true
 }
 
-// scan calls visit, with the scanner on it, for each intact header before size. It finds its way
-// past damage by trying every offset.
+// scan calls visit, with the scanner on it, for each intact header before size.
 func (c *scanner) scan(size int64, visit func(header)) {
+	for h, ok := c.find(size); ok; h, ok = c.find(size) {
+		visit(h)
+		c.skip(h.recordBytes())
+	}
+}
+
+// find moves to the first intact header before size. It finds its way past damage by trying every offset.
+func (c *scanner) find(size int64) (header, bool) {
 	const sector = 512
 	for c.offset+headerBytes <= size {
 		if h, ok := c.header(); ok {
-			visit(h)
-			c.skip(h.recordBytes())
+			return h, true
 		} else if len(c.buf) < headerBytes {
 			c.skip(sector - c.offset%sector) // the device refuses to read here
 		} else {
 			c.skip(1)
 		}
 	}
+	return header{}, false
 }

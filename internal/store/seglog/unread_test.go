@@ -76,3 +76,31 @@ func TestAShelfThatCannotBeReadOutlivesAFailedMend(t *testing.T) {
 		t.Fatalf("%d entries of %d are left", len(got), len(want))
 	}
 }
+
+func TestDamageHidesOnlyTheRecordsThatItTouches(t *testing.T) {
+	const entries, sector = 200, 512
+	l := testkit.Must(Open(memdisk.New(1), "log", Options{}))
+	testkit.OK(errors.Join(l.Append(entriesAt(1, entries, 1)), l.Sync()))
+	ends := []int64{0}
+	for index := range uint64(entries) {
+		ends = append(ends, ends[index]+headerBytes+int64(len(entryAt(index+1, 1).Data)))
+	}
+	flip := func(from int64) {
+		file, data := l.tail().file, make([]byte, sector)
+		testkit.Must(file.ReadAt(data, from))
+		for i := range data {
+			data[i] ^= 1
+		}
+		testkit.Must(file.WriteAt(data, from))
+	}
+	for from := int64(0); from+sector <= ends[entries]; from += 7 * sector {
+		flip(from)
+		for index := uint64(1); index <= entries; index++ {
+			_, err := l.Read(index, index+1, 1)
+			if touched := ends[index-1] < from+sector && from < ends[index]; touched != (err != nil) {
+				t.Fatalf("with damage at %d, a read of entry %d, at %d, gives %v", from, index, ends[index-1], err)
+			}
+		}
+		flip(from)
+	}
+}

@@ -67,6 +67,9 @@ var bugs = []bug{
 	{"numbers: the leader takes a generation that has ended", "store/checked/numbered.go", "case !head.Continues(", "case false && !head.Continues("},
 	{"numbers: a follower keeps ended generations", "store/ledger/ledger.go", "b.index < e.DefinedFrom(index)", "false"},
 	{"numbers: the lookback is one entry short", "store/ledger/generations.go", "index - g.beginnings[0].index", "max(index-g.beginnings[0].index, 1) - 1"},
+	{"numbers: definitions are not repeated", "store/draft/draft.go", "l.Repeated = d.Head.Repeated(p, l.Block)", "l.Repeated = nil"},
+	{"numbers: a definition's two copies are neighbours", "store/ledger/repeats.go", "x.olderIn < s.far", "x.olderIn < s.now()"},
+	{"numbers: a reader ignores repeated definitions", "format/entry/tables.go", "len(l.Repeated) > 0", "false"},
 	// A full store.
 	{"room: an adoption lands ahead of a return that cannot follow it", "store/intake/horizon.go", " && !c.wouldOverfill(s)", ""},
 	{"room: nothing is set aside for a burst", "store/intake/horizon.go", "c.burstBytes()+ahead", "ahead"},
@@ -479,6 +482,7 @@ var byHand = map[string]test{
 	"lookback: a glossary forgets an open generation":         {"store/feed", "TestP3AfterRetentionAReadBeginsWhereAllDefinitionsAreKeptOrHasExpired"},
 	"lookback: a recovery keeps numbered blocks":              {"store/intake", "TestP1ANumberedEventIsSalvagedUnlessTheDamageHasItsDefinitions"},
 	"lookback: the archive drops it":                          {"archive", "TestTheArchiveKeepsTheDefinitionsThatARestoredCellNeeds"},
+	"numbers: a reader ignores repeated definitions":          {"store/intake", "TestP1ADamagedSectorMakesNoIntactBlockUnreadable"},
 	"lookback: a backlog does not end it":                     {"store/intake", "TestBug3821ALookbackCannotFillTheStore"},
 
 	"due: a transcript forgets the cutoff":         {"biller", "TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript"},

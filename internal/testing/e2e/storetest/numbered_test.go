@@ -72,7 +72,6 @@ func TestP3DamagedDefinitionsAreRepairedFromPeers(t *testing.T) {
 	l.verifyContent()
 }
 
-// The later blocks of the damaged generation cannot be read, so their hosts must land them again.
 func TestP1ASurvivorSalvagesWhatFollowsDamagedDefinitions(t *testing.T) {
 	l := startNumbered(t)
 	l.check(l.reader(nil).Register(testkit.Context(l), "slow", cell.Cursor{}))
@@ -94,4 +93,45 @@ func TestP1ASurvivorSalvagesWhatFollowsDamagedDefinitions(t *testing.T) {
 	testkit.Eventually(l, "the damage to be found", func() bool { return strings.Contains(survivor.logged(), "damaged") })
 	l.recoverFrom(survivor)
 	l.verifyContent()
+}
+
+// Each of the host's appends has a new sandbox, so nearly every one of its entries has definitions.
+func TestBug5440AWipedHostLosesOnlyTheEventsOfADamagedSector(t *testing.T) {
+	const events, damagedSeq, sector = 60, 10, 4096
+	const mostInSector = 2 + sector/300 // each has a name and a label of 340 bytes
+	l := startNumbered(t)
+	l.check(l.reader(nil).Register(testkit.Context(l), "slow", cell.Cursor{}))
+	survivor := l.replicas[0]
+	wiped := testkit.Must(producer.Open(producer.Config{Host: "wiped", Dir: t.TempDir(), Cell: "test", Replicas: l.addrs(), Net: l.net}))
+	l.check(wiped.WaitEnrolled(testkit.Context(l)))
+	for seq := range event.Seq(events) {
+		testkit.Must(wiped.Append(testkit.Context(l), []event.Event{numberedEvent("wiped", seq+1)}))
+		testkit.Eventually(l, "the event to land", func() bool { return wiped.Status().LandedSeq > seq })
+	}
+	l.run("host", "retire", "wiped")
+	_ = wiped.Close()
+	survivor.readEvents(reader.StreamOptions{}) // so it has all of those
+
+	l.loseAllBut(survivor)
+	path := survivor.segments()[0]
+	data := testkit.Must(os.ReadFile(path))
+	at := bytes.Index(data, []byte(numberedEvent("wiped", damagedSeq).Sandbox)) / sector * sector
+	clear(data[at : at+sector])
+	l.check(os.WriteFile(path, data, 0o600))
+	for _, r := range l.replicas {
+		r.start()
+	}
+	testkit.Eventually(l, "the damage to be found", func() bool { return strings.Contains(survivor.logged(), "damaged") })
+	l.recoverFrom(survivor)
+	l.run("host", "declare-lost", "wiped", "--epoch", "1", "--reason", "its disk was wiped", "--yes")
+	testkit.Eventually(l, "all but the sector's events to land again", func() bool {
+		landed := 0
+		l.check(l.reader(survivor).Stream(testkit.Context(l), reader.StreamOptions{Host: "wiped"}).Each(testkit.Context(l), func(p *reader.Page) error {
+			for _, b := range p.Batches {
+				landed += b.Len()
+			}
+			return nil
+		}))
+		return landed >= events-mostInSector
+	})
 }
