@@ -462,7 +462,9 @@ func (n *node) Keep(now clock.Now) uint64 {
 	return n.index - min(n.index, n.c.retain)
 }
 
-func (n *node) Pins([]byte) uint64 { return cmp.Or(n.c.pinned, math.MaxUint64) }
+func (n *node) Pins() func([]byte) uint64 {
+	return func([]byte) uint64 { return cmp.Or(n.c.pinned, math.MaxUint64) }
+}
 
 // intact reads all that the replica has applied and retained, and reports any damage to it as a
 // reader would. What it does read must be what was committed.

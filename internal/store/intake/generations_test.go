@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -175,4 +177,21 @@ func TestCheckingASmallMessageOutOfOrderChangesNothing(t *testing.T) {
 	}
 	r.settle()
 	n.wantLanded(3)
+}
+
+func TestBug6000ARegistrationThatIsNotYetAppliedPinsItsLookback(t *testing.T) {
+	r, n := numberingRig(t)
+	defined := r.index
+	r.run(10 * time.Second)
+	at := cell.Cursor{Index: r.index + 1}
+	n.land(n.next())
+	r.settle()
+	pins, first := r.follower.Pins(), at.Index
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.SetReader("biller", at, done, now) }))
+	for _, e := range r.log {
+		first = min(first, pins(testkit.Must(proto.Marshal(e))))
+	}
+	if first > defined {
+		t.Errorf("a reader at entry %d needs entry %d, and pins the entries from %d", at.Index, defined, first)
+	}
 }

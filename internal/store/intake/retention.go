@@ -38,18 +38,21 @@ func (c *Core) History(first uint64, now clock.Now) consensus.History {
 }
 
 // Pins implements consensus.App.
-func (*Core) Pins(data []byte) uint64 {
-	var e entry.Entry
-	if e.Parse(data) != nil {
-		return 0
-	}
-	first := uint64(math.MaxUint64)
-	for _, c := range e.Controls {
-		if r := c.GetSetReader(); r != nil {
-			first = min(first, r.Index)
+func (c *Core) Pins() func(data []byte) uint64 {
+	definedFrom := c.applied.Lookbacks()
+	return func(data []byte) uint64 {
+		var e entry.Entry
+		if e.Parse(data) != nil {
+			return 0
 		}
+		first := uint64(math.MaxUint64)
+		for _, control := range e.Controls {
+			if r := control.GetSetReader(); r != nil {
+				first = min(first, definedFrom(r.Index))
+			}
+		}
+		return first
 	}
-	return first
 }
 
 // Awaited implements consensus.App. With no registered reader, nothing shows what has been read.

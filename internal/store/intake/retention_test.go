@@ -54,7 +54,7 @@ func TestARestartedReplicaAgesItsEntriesAndSeesTheReadersInThoseItHasNotApplied(
 	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.SetReader("biller", cell.Cursor{Index: 3}, done, now) }))
 	first := r.index
 	for _, e := range r.log {
-		first = min(first, restarted.Pins(testkit.Must(proto.Marshal(e))))
+		first = min(first, restarted.Pins()(testkit.Must(proto.Marshal(e))))
 	}
 	if first != 3 {
 		t.Fatalf("a reader at 3 pins the entries from %d", first)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/generation"
@@ -39,6 +41,11 @@ func (l *Ledger) Generation(p *Producer) generation.State {
 		return generation.State{}
 	}
 	return p.numbering.state
+}
+
+// Lookbacks returns a DefinedFrom that later steps do not change.
+func (l *Ledger) Lookbacks() func(index uint64) uint64 {
+	return (&Ledger{marks: slices.Clone(l.marks)}).DefinedFrom
 }
 
 // EndGenerations ends those that began before a time by the cell clock. Only a leader calls it, and before an entry's first step.

@@ -55,7 +55,7 @@ func (f *filler) Replay(consensus.Identity, uint64, []byte) (func(uint64, uint64
 func (f *filler) Unwind(consensus.Identity, uint64, []byte) (consensus.Unwinding, error) {
 	return nil, errors.ErrUnsupported
 }
-func (f *filler) Pins([]byte) uint64           { return 0 }
+func (f *filler) Pins() func([]byte) uint64    { return func([]byte) uint64 { return 0 } }
 func (f *filler) AppliedWatermark() event.Time { return 0 }
 func (f *filler) Keep(clock.Now) uint64        { return 0 }
 

@@ -60,8 +60,9 @@ func (k *Keeper) dropBefore(v View, keep uint64, unapplied Span) {
 	if e.short(e.space) {
 		firstAfter = e.dir.Log.FirstAfterTrim
 	}
+	pins := e.app.Pins()
 	e.chores.Run(&k.dropping, func() error {
-		keep, err := e.pinned(keep, unapplied)
+		keep, err := e.pinned(keep, unapplied, pins)
 		if keep == 0 {
 			return err
 		}
@@ -83,7 +84,7 @@ func (k *Keeper) dropBefore(v View, keep uint64, unapplied Span) {
 
 // pinned lowers keep to what the unapplied entries would pin, if they turned out to be committed. It returns zero
 // if it cannot tell. It runs off the loop.
-func (s *shared) pinned(keep uint64, unapplied Span) (uint64, error) {
+func (s *shared) pinned(keep uint64, unapplied Span, pins func([]byte) uint64) (uint64, error) {
 	for index := max(unapplied.From, 1); index <= unapplied.To; {
 		entries, err := s.dir.Log.Read(index, unapplied.To+1, ReadBytes)
 		if len(entries) == 0 || err != nil {
@@ -91,7 +92,7 @@ func (s *shared) pinned(keep uint64, unapplied Span) (uint64, error) {
 		}
 		for _, e := range entries {
 			if index++; datadir.IsApps(e) {
-				keep = min(keep, s.app.Pins(e.Data))
+				keep = min(keep, pins(e.Data))
 			}
 		}
 	}

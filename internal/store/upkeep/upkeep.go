@@ -46,8 +46,9 @@ type App interface {
 	Keep(now clock.Now) uint64
 	// History describes a log that begins at an index. now is as for Keep.
 	History(first uint64, now clock.Now) History
-	// Pins returns the first index that an entry would make retention keep, or math.MaxUint64. It may be called off the loop.
-	Pins(data []byte) uint64
+	// Pins returns a function that gives the first index that an entry would make retention keep, or math.MaxUint64.
+	// That function may be called off the loop.
+	Pins() func(data []byte) uint64
 	// Awaited returns the first index that is yet to be read by whoever must read it, however young the earlier entries are.
 	Awaited() uint64
 	// Reserve is the free space below which the App, as leader, begins to turn events away.
