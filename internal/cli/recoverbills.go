@@ -76,6 +76,9 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	if unusable != nil {
 		return fmt.Errorf("--bills cannot be used: %w", unusable)
 	}
+	if billed.Whole { // so it reaches back to any survivor
+		billed.From = event.Unset
+	}
 	for _, part := range partsOf(billed) {
 		part.From = billed.From
 		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", part, nil); err != nil {

@@ -8,6 +8,8 @@
 
 **Cause.** The record begins at the first window that the database closed, even if no earlier window had an event.
 
-**Fix.** None has been tried. `DB.LeftOutBefore` knows whether anything earlier was left out. But hosts search the log from the record's start, so that start must not simply be moved back to zero.
+**Fix.** The record says whether it is whole: it begins with the database's first window and nothing was left out, or it begins where the cell was added. The cell is then told that it has no start. The start that the biller itself uses has not moved.
 
-**Test.** `TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor`, which is expected to fail.
+**Cost.** None. A database that has replaced another is still refused by so early a survivor, since a recovery may have lost what the other billed.
+
+**Test.** `TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor`, and `TestBug5445ASurvivorFromBeforeTheFirstEventTakesTheBills` on real processes.

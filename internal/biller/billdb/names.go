@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -202,6 +203,7 @@ func firstToJoin(ctx context.Context, q querier, slot int) (from event.Time, err
 // Record is what a biller has billed of one cell's events.
 type Record struct {
 	From   event.Time       // it is complete from this window on
+	Whole  bool             // no event of an earlier window was billed either
 	Closed billing.Progress // how far each tenant's windows are closed
 	Names  runs.Set         // in the windows that are closed for every tenant
 	// Partly is the events of later windows, by the end of each. They were billed if their tenant is closed so far.
@@ -277,11 +279,32 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if record.LateThrough, err = db.lateThrough(ctx, pin, slot, &record); err != nil {
 		return record, err
 	}
+	if record.Whole, err = db.hadNoEventBefore(ctx, pin, slot, record.From); err != nil {
+		return record, err
+	}
 	again, err := db.Closed(ctx)
 	if err == nil && (again.Whole != closed.Whole || !again.Tenants.Equal(closed.Tenants)) {
 		err = errors.New("a biller is still closing windows: stop it first")
 	}
 	return record, err
+}
+
+// hadNoEventBefore reports whether a cell had no event before a window: it was added to the database from there on, or the database
+// began there and left nothing out. One that has replaced another cannot tell, as a recovery may have lost what that one billed.
+func (db *DB) hadNoEventBefore(ctx context.Context, pin Pin, slot int, start event.Time) (bool, error) {
+	if slices.ContainsFunc(pin.Setbacks, func(s bills.Setback) bool { return s.From == event.Unset }) {
+		return false, nil
+	}
+	if start <= pin.Cells[slot].From {
+		return true, nil
+	}
+	var first event.Time
+	const query = "SELECT coalesce((SELECT min(window_start) FROM windows), closed_through) FROM biller"
+	if err := db.sql.QueryRowContext(ctx, query).Scan(&first); err != nil || first < start {
+		return false, err
+	}
+	leftOut, err := db.LeftOutBefore(ctx)
+	return leftOut == event.Unset, err
 }
 
 // digests returns what a cell's windows were billed with, from one on.

@@ -2,12 +2,12 @@ package billdb
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
@@ -78,18 +78,30 @@ func TestTheNamesOfHostsThatLeftLongAgoAreSeldomWrittenAgain(t *testing.T) {
 
 // The cell had no event before the database's first window. A survivor from before that window needs the record to reach back to it.
 func TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor(t *testing.T) {
-	db := testkit.Must(Open(t.Context(), filepath.Join(t.TempDir(), "bills.db")))
-	defer func() { _ = db.Close() }()
-	testkit.Must(db.Pin(t.Context(), Pin{WindowSeconds: 3600, Cells: []Cell{{Name: "a", ID: 7}}}))
-	start, end := billingtest.Start, billingtest.Start.Add(time.Hour)
-	testkit.Check(t, testkit.Must(db.Load(t.Context())).Write(t.Context(), &Write{
-		Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start, File: 1}}, Pages: []history.Page{history.NewPage(1, 0, history.End, nil)},
-		Windows: []*core.Window{{Start: start, End: end, Lives: []uint64{1}}},
-		Names:   []Named{{Life: 1, From: start, To: end, Names: runs.Set{1: runs.Between(0, 10)}}},
-	}))
-	var wrong error
-	if from := testkit.Must(db.BilledNames(t.Context(), 7)).From; from >= start {
-		wrong = fmt.Errorf("the record begins only at %v", from)
+	start, second, end := billingtest.Start, billingtest.Start.Add(time.Hour), billingtest.Start.Add(2*time.Hour)
+	for name, c := range map[string]struct {
+		named, added event.Time
+		truncated    bool
+		setbacks     []bills.Setback
+		whole        bool
+	}{
+		"nothing left out":              {named: start, whole: true},
+		"a window with no names":        {named: second},
+		"a cell that was added":         {named: second, added: second, whole: true},
+		"a log whose start had expired": {named: start, truncated: true},
+		"in place of another database":  {named: start, setbacks: []bills.Setback{{Through: start}}},
+	} {
+		db := testkit.Must(Open(t.Context(), filepath.Join(t.TempDir(), "bills.db")))
+		cells := []Cell{{Name: "a", ID: 7, Tenure: core.Tenure{From: c.added}}}
+		testkit.Must(db.Pin(t.Context(), Pin{WindowSeconds: 3600, Cells: cells, Setbacks: c.setbacks}))
+		testkit.Check(t, testkit.Must(db.Load(t.Context())).Write(t.Context(), &Write{
+			Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start, File: 1, Truncated: c.truncated}}, Pages: []history.Page{history.NewPage(1, 0, history.End, nil)},
+			Windows: []*core.Window{{Start: start, End: second, Lives: []uint64{1}}, {Start: second, End: end, Lives: []uint64{1}}},
+			Names:   []Named{{Life: 1, From: c.named, To: end, Names: runs.Set{1: runs.Between(0, 10)}}},
+		}))
+		if whole := testkit.Must(db.BilledNames(t.Context(), 7)).Whole; whole != c.whole {
+			t.Errorf("%s: the record is whole: %t", name, whole)
+		}
+		testkit.Check(t, db.Close())
 	}
-	testkit.KnownBug(t, 5445, wrong)
 }

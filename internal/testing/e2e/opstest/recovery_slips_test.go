@@ -103,6 +103,30 @@ func TestP7ASlipInARecoveryIsCorrectedAndNothingIsBilledTwice(t *testing.T) {
 	}
 }
 
+func TestBug5445ASurvivorFromBeforeTheFirstEventTakesTheBills(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 3, name: "test"})
+	d := &disaster{lab: l, to: l.inDirectory(), db: l.path("bills.db")}
+	d.archiver = l.archiver(d.to)
+	h := d.machine("h").boot(d.store)
+	d.freezeArchive()
+	later := d.verify(d.to).Checkpoint.Add(3 * time.Second)
+	testkit.Eventually(t, "a later window", func() bool { return testkit.Must(d.client.Watermark(d.ctx)).Watermark > later })
+	h.meter("t", 100)
+	d.biller = d.start("tally", "--store", d.store, "--db", d.db)
+	d.bills()
+	d.destroy(0, 1, 2)
+
+	d.bringBack()
+	d.run(d.recoverArgs("--confirm")...)
+	d.biller = d.start("tally", "--store", d.store, "--db", d.db)
+	h.meter("t", 1)
+	testkit.Eventually(t, "its new event billed", func() bool { return d.metered() > 100 })
+	if n := d.metered(); n != 101 {
+		t.Errorf("101 events were saved, and %d billed", n)
+	}
+}
+
 func TestBillsCanHoldATenantWithTheLongestName(t *testing.T) {
 	t.Parallel()
 	l := startLab(t, labOptions{replicas: 1, name: "test"})
