@@ -148,6 +148,9 @@ type Host struct {
 	BranchOf event.Epoch `json:"branch_of,omitzero"`
 	// Closed says that its journal has left it with no seal, so its branches may have more of that journal's events.
 	Closed bool `json:"closed,omitzero"`
+	// LeftOut counts the events of BranchOf that a journal has saved and the cell will never have, since they were billed
+	// before a recovery. It is given when one host is asked for.
+	LeftOut event.Seq `json:"left_out,omitzero"`
 }
 
 // JournalDigest returns Host.Journal for the random id under which a journal has asked for an epoch.

@@ -1089,6 +1089,7 @@ components:
         journal: {type: string, description: "A digest of the id under which its journal enrolled. Only when one host is asked for, and until it has left."}
         branch_of: {type: integer, description: The epoch from which its journal went on.}
         closed: {type: boolean, description: Its journal has left it with no seal.}
+        left_out: {type: integer, description: "Events of branch_of that were billed before a recovery, and cannot land again. Only when one host is asked for."}
         detail: {type: string, description: Only when one host is asked for.}
         remedy: {type: string, description: Only when one host is asked for.}
     Name:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -221,10 +222,29 @@ func (t *target) refreshRetired(ctx context.Context) error {
 		}
 	}
 	t.Host = h
+	if events := leftOutBy(epochs, h); events > 0 {
+		return producer.LeftOutError(h.Producer, events)
+	}
 	if t.whole {
 		return nil
 	}
 	return checkSameDisk(epochs, named, max(t.newest, h.Epoch))
+}
+
+// leftOutBy counts the events of h's journal that can never land. The epochs of its host are in order.
+func leftOutBy(epochs []cell.Host, h cell.Host) (events event.Seq) {
+	earlier := map[event.Epoch]bool{h.Epoch: true, h.BranchOf: true}
+	for _, other := range slices.Backward(epochs) {
+		if earlier[other.Epoch] {
+			earlier[other.BranchOf] = true
+		}
+	}
+	for _, other := range epochs {
+		if earlier[other.BranchOf] {
+			events += other.LeftOut
+		}
+	}
+	return events
 }
 
 // checkSameDisk fails if the disk of a retired epoch may hold unlanded events of another of its host's epochs, which are in order.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -58,7 +59,20 @@ func (p *Producer) checkNoneLeftOut() error {
 	if events == 0 {
 		return nil
 	}
+	return LeftOutError(p.journal.Producer(), events)
+}
+
+// warnOfLeftOut follows a welcome.
+func (p *Producer) warnOfLeftOut() {
+	if events := p.shipper.LeftOut(); events > p.leftOut && !p.adopter {
+		p.leftOut = events
+		p.cfg.Log.Warn("keep this disk: some of its events were billed before the cell was recovered, so the cell lacks them and they cannot land again", "events", events)
+	}
+}
+
+// LeftOutError says that a journal has left, and may hold the only copy of some events.
+func LeftOutError(who event.Producer, events event.Seq) error {
 	return fmt.Errorf("%v has left the watermark, but keep its disk: %d of its events cannot land again, as they were billed before the cell was recovered. "+
 		"The cell lacks them, and so may the archive and any billing database that is behind the one given to `cell recover --bills`. "+
-		"`plimsoll journal dump` prints the journal's events", p.journal.Producer(), events)
+		"`plimsoll journal dump` prints the journal's events", who, events)
 }

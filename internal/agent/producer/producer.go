@@ -59,7 +59,8 @@ type Producer struct {
 	shipper *shipper.Shipper
 	changed chan struct{} // closed at the next news from the store; nil if nobody waits
 	newest  *sharedCommit
-	fatal   error // what ends an adoption
+	fatal   error     // what ends an adoption
+	leftOut event.Seq // the events of which warnOfLeftOut has told
 	// saysFarewells is set by SayFarewells.
 	saysFarewells bool
 	// endTurn ends the present attempt at a connection, or the wait for the next one if betweenAttempts is true.

@@ -377,6 +377,9 @@ func (p *Producer) hear(ctx context.Context, s *session, down *wire.Down) error 
 		if err != nil && p.shipper.LeavesIdle(down) {
 			err = leavesIdle{err}
 		}
+		if err == nil && down.Welcome != nil {
+			p.warnOfLeftOut()
+		}
 		if now := p.journal.State().Epoch; now != epoch {
 			epoch, before = now, 0
 		}

@@ -180,6 +180,23 @@ func (b Bills) Of(run runs.ID) runs.Ranges {
 	return numbers
 }
 
+// LeftOut counts, for each debt of a host that has left, the billed events that it owed and that have not landed.
+func (l *Ledger) LeftOut(host string) map[event.Epoch]event.Seq {
+	if l.bills.Before == event.Unset {
+		return nil
+	}
+	counts, landed := map[event.Epoch]event.Seq{}, l.Landed(host)
+	for _, p := range l.departedOf(host) {
+		if !p.IsDebt() {
+			continue
+		}
+		for run, numbers := range p.Owes.Without(landed) {
+			counts[p.Epoch] += numbers.Within(l.bills.Of(run)).Count()
+		}
+	}
+	return counts
+}
+
 // BilledStrangers returns the billed events whose runs no epoch has.
 func (l *Ledger) BilledStrangers() runs.Set {
 	if l.undeparted == nil {

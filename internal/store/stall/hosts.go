@@ -33,6 +33,7 @@ type HostList struct {
 	table   *ledger.Snapshot
 	members map[event.Producer]cell.Host // the producers in the minimum that the query wants
 	counts  cell.HostCounts
+	leftOut map[event.Epoch]event.Seq // if the query is for one host
 }
 
 // ListHosts describes the chosen producers that are in the minimum. The producers that have left cost no
@@ -49,6 +50,9 @@ func (v *View) ListHosts(q HostQuery) *HostList {
 		if q.wantsHost(p.Host) && q.wantsState(states[p.State]) {
 			chosen, list.members[p.Producer] = append(chosen, p), v.describe(p, q.Host != "")
 		}
+	}
+	if q.Host != "" {
+		list.leftOut = v.Applied.LeftOut(q.Host)
 	}
 	list.table = v.Applied.SnapshotOf(chosen)
 	list.counts.Retired, list.counts.Lost = list.table.Departed()
@@ -75,7 +79,9 @@ func (l *HostList) Page() cell.HostPage {
 			break
 		}
 		if p.Left() {
-			page.Hosts = append(page.Hosts, rowOf(p))
+			row := rowOf(p)
+			row.LeftOut = l.leftOut[p.Epoch]
+			page.Hosts = append(page.Hosts, row)
 		} else {
 			page.Hosts = append(page.Hosts, l.members[p.Producer])
 		}

@@ -83,6 +83,7 @@ func TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled(t *testing.T) {
 	for range 2 {
 		l.refused("keep its disk: 100 of its events", "host", "adopt", "--from", h.dir, "--store", l.store)
 	}
+	l.refused("keep its disk: 100 of its events", "host", "retire", "h", "--store", l.store)
 	l.history.excuse(from, to)
 	l.finish()
 	l.wantNotLandedAgain(before, from, to)

@@ -99,6 +99,10 @@ func TestP7ASlipInARecoveryIsCorrectedAndNothingIsBilledTwice(t *testing.T) {
 			if n := d.metered(); n != 101 {
 				t.Errorf("101 events were saved, and %d billed", n)
 			}
+			d.refused("keep its disk: 100 of its events", "host", "retire", "h", "--store", d.store)
+			if !strings.Contains(h.output(), "keep this disk") {
+				t.Error("the agent has not warned of the events that it holds")
+			}
 		})
 	}
 }
