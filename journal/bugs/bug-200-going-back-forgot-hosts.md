@@ -39,3 +39,7 @@ An epoch stops at its first event that the damage took, and its host sends the r
 **Sixth fix.** A recovery now measures the copy before it cuts anything. If that needs over half of the free space it refuses, and names the room that it needs. The events stay in the log until there is room, or the operator gives `--force`. That costs one more read of the entries after the damage. `TestP1ASurvivorWithNoRoomKeepsItsEventsUntilItHasSome` fails without it. A disk that fills between the measuring and the copy still cuts the copy short.
 
 The events whose names the damage hid stay a known issue. Room does not help them, and an operator's word cannot supply their names: under made-up ones they would be billed twice if the disk came back. A declared loss is the marked result, and a double bill would be silent.
+
+**Seventh fix.** Two of the four ways to lose an epoch's names needed only one damaged entry or sector, and those are closed. The rule for recaps held only within a term, so damage just before an election hid the names of every epoch. It is now in the ledger, which every replica follows, and at level 4 a survivor relies on it across terms. And a recap lists all the runs that a hole may hide, up to 64, where it listed four. After a restart of its leader, each epoch's events have recaps for 127 entries. `TestBug200EventsOutliveUnappliedDamageBeforeAnElectionOrWithManyRuns` fails without it.
+
+**What no fix reaches.** The damage must come after the survivor's last checkpoint, and be over 127 entries long or in a log whose release wrote too few recaps. Take two such logs that differ only in the run that a damaged entry gave a host. Every readable byte is the same, and the host's intact events have other names. The host's disk may yet turn up, and the cell would then take events that had landed under a guessed name for new ones. So the events wait for that disk or the archive, and are otherwise a declared loss. A longer reach only moves that line: reaching all unapplied entries would take a recap beside every batch.

@@ -118,7 +118,7 @@ type Entry struct {
 	AllKeyed bool `protobuf:"varint,21,opt,name=all_keyed,json=allKeyed,proto3" json:"all_keyed,omitempty"`
 	// At least so many entries just before this one have no namings, for a survivor that cannot read them. Raft's own do not count.
 	AfterNaming uint32 `protobuf:"varint,22,opt,name=after_naming,json=afterNaming,proto3" json:"after_naming,omitempty"`
-	// For the same survivor: each lately named epoch with events here, as it is after this entry. internal/store/intake/recap.go has the rule.
+	// For the same survivor: each lately named epoch with events here, as it is after this entry. internal/store/ledger/recaps.go has the rule.
 	Recaps []*Departure `protobuf:"bytes,23,rep,name=recaps,proto3" json:"recaps,omitempty"`
 	// The entry has events, and its leader keeps that rule. Release 0.2 did not.
 	Recapped bool `protobuf:"varint,24,opt,name=recapped,proto3" json:"recapped,omitempty"`

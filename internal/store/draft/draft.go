@@ -55,8 +55,9 @@ type Draft struct {
 	// ClockSettled is true if the replicas' clocks leave CellClock in no doubt.
 	ClockSettled bool
 
-	added         []ledger.Window // what the batches so far add to each window
-	departureRuns int             // counts the runs that the departures so far list
+	added         []ledger.Window    // what the batches so far add to each window
+	landed        []*ledger.Producer // of each batch that has events
+	departureRuns int                // counts the runs that the departures so far list
 }
 
 // Producer returns a producer of the head ledger, or a cell.NotFound error.
@@ -95,7 +96,9 @@ func (d *Draft) Land(p *ledger.Producer, l *entry.Landing, clues *wire.Clues, wi
 		table := slices.DeleteFunc(p.Runs.From(l.FirstSeq-1), func(s runs.Span) bool { return s.After >= p.Seq })
 		d.Entry.Resent = append(d.Entry.Resent, &wire.Naming{Host: p.Host, Epoch: uint32(p.Epoch), Runs: table.Wire()})
 	}
-	d.Entry.Batches = append(d.Entry.Batches, l.Wire())
+	if d.Entry.Batches = append(d.Entry.Batches, l.Wire()); l.Count > 0 {
+		d.landed = append(d.landed, p)
+	}
 	if l.Count > 0 && clues != nil {
 		d.Entry.Clues = append(d.Entry.Clues, &wire.LandingClues{Host: p.Host, Epoch: uint32(p.Epoch), FirstSeq: uint64(l.FirstSeq), Clues: clues})
 	}

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -16,6 +18,18 @@ import (
 func (r *rig) dropRecaps() {
 	for _, e := range r.log {
 		e.Recaps, e.Recapped = nil, false
+	}
+}
+
+// cutRecaps leaves a log that named its epochs in the first term as release 0.6 would have: a recap has few runs, and no later term has any.
+func (r *rig) cutRecaps() {
+	for _, e := range r.log {
+		if e.Term != r.log[0].Term {
+			e.Recaps = nil
+		}
+		for _, recap := range e.Recaps {
+			recap.Naming.Runs = recap.Naming.Runs[max(len(recap.Naming.Runs)-ledger.LeastRecapRuns, 0):]
+		}
 	}
 }
 
@@ -85,7 +99,7 @@ func TestP1AMissingRecapProvesNothingWhereTheRuleDoesNotReach(t *testing.T) {
 			return h
 		},
 		"more runs than a recap has": func(r *rig, h *host) *host {
-			for run := range runs.ID(draft.RecapRuns) {
+			for run := range runs.ID(ledger.LeastRecapRuns) {
 				h.send(r.now.Wall, r.now.Wall)
 				r.settle()
 				h = h.reopens(100 + run)
@@ -98,6 +112,7 @@ func TestP1AMissingRecapProvesNothingWhereTheRuleDoesNotReach(t *testing.T) {
 		goBack := r.damaged(func() { h = after(r, h.reopens(7)) })
 		h.send(r.now.Wall, r.now.Wall)
 		r.settle()
+		r.cutRecaps()
 		goBack(false)
 		r.check(r.declareLost(h))
 		if got := r.follower.applied.Landed("h"); len(got) > 0 {
@@ -109,12 +124,69 @@ func TestP1AMissingRecapProvesNothingWhereTheRuleDoesNotReach(t *testing.T) {
 func TestRecapsEnd(t *testing.T) {
 	r := newRig(t)
 	h := r.enrol("h")
-	for range 2 * draft.RecapReach {
+	for range 2 * ledger.RecapReach {
 		h.send(r.now.Wall, r.now.Wall)
 		r.settle()
 	}
 	recapped := slices.DeleteFunc(slices.Clone(r.log), func(e *wire.Entry) bool { return len(e.Recaps) == 0 })
-	if n := len(recapped); n == 0 || n > draft.RecapReach+1 || r.leader.term.series.RecapsDue() > 0 {
-		t.Fatalf("%d entries have a recap, and %d epochs are due more", n, r.leader.term.series.RecapsDue())
+	if n := len(recapped); n == 0 || n > ledger.RecapReach+1 {
+		t.Fatalf("%d entries have a recap", n)
+	}
+	r.swapLeaders()
+	h = r.connect(h.again())
+	end := len(r.log)
+	h.send(r.now.Wall, r.now.Wall)
+	r.settle()
+	h.wantLanded(2*ledger.RecapReach + 1)
+	if slices.ContainsFunc(r.log[end:], func(e *wire.Entry) bool { return len(e.Recaps) > 0 }) {
+		t.Error("the epoch is due more under the next leader")
+	}
+}
+
+// The damage comes after the survivor's checkpoint, and hides a naming. The host's disk is destroyed.
+func TestBug200EventsOutliveUnappliedDamageBeforeAnElectionOrWithManyRuns(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, others int // runs in the damage
+		elect       func(*rig)
+	}{
+		"its run, and a follower leads":            {own: 1, elect: (*rig).swapLeaders},
+		"its run, and the replicas restart":        {own: 1, elect: (*rig).failOver},
+		"another host's run, and a follower leads": {others: 1, elect: (*rig).swapLeaders},
+		"many runs": {own: 2 * ledger.LeastRecapRuns},
+	} {
+		r := newRig(t)
+		r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Upgrade(cell.FourthLevel, done, now) }))
+		h, other := r.enrol("h"), r.enrol("other")
+		send := func() {
+			h.send(r.now.Wall, r.now.Wall)
+			r.settle()
+		}
+		r.run(3 * time.Minute)
+		send() // with the last recap of its enrolment
+		before := r.follower.applied.Landed("h")
+		goBack := r.damaged(func() {
+			for run := range runs.ID(c.own) {
+				h = h.reopens(100 + run)
+				send()
+			}
+			for range c.others {
+				other.reopens(8)
+			}
+		})
+		lost := r.follower.applied.Landed("h").Without(before)
+		if c.elect != nil {
+			c.elect(r)
+			h = r.connect(h.again())
+		}
+		send()
+		want := r.follower.applied.Landed("h").Without(lost)
+		if want.Count() != 2 {
+			t.Fatalf("with %s, %v are intact", name, want)
+		}
+		goBack(false)
+		r.check(r.declareLost(h))
+		if got := r.follower.applied.Landed("h"); !reflect.DeepEqual(got, want) {
+			t.Errorf("with %s, %v have landed, want %v", name, got, want)
+		}
 	}
 }

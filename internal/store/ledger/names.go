@@ -74,6 +74,7 @@ func (l *Ledger) Name(n *wire.Naming) error {
 	p.naming = naming{
 		Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs), Droppable: droppable, ForkedRuns: forked,
 	}
+	p.recapping.name(len(tail), l.generations.spacing.now())
 	l.findLimit(p)
 	return nil
 }

@@ -24,6 +24,7 @@ type Producer struct {
 	Grants   Grants
 	naming
 	numbering numbering
+	recapping recapping
 	runEnds   []*wire.Checksum // replaced and never changed
 	// inherited is its bound when a recovery began, until that is confirmed.
 	inherited event.Time
@@ -89,6 +90,7 @@ func (l *Ledger) Land(b *entry.Landing) error {
 	if b.Count > 0 {
 		l.cutoff.landedBehind = l.cutoff.landedBehind || p.Bound < l.cutoff.at
 		p.noteRunEnds(b)
+		p.recapping.land(l.generations.spacing.now())
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
 		limitRivals(p, members, p.Seq-event.Seq(b.Count))
 	}
@@ -167,6 +169,7 @@ func (l *Ledger) enrol(id event.Producer, n *wire.Notice) error {
 	}
 	p := &Producer{Producer: id, Enrolled: n, State: wire.State_STATE_LIVE, Bound: event.Time(n.Floor), naming: names}
 	p.Grants = l.firstGrants(p.Bound)
+	p.recapping.name(len(p.Runs), l.generations.spacing.now())
 	if err := l.insert(p); err != nil {
 		return err
 	}

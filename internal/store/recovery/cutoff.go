@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
@@ -127,7 +128,7 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 	if e.AfterNaming < cut.unread {
 		cut.suspect, cut.paused = cut.paused, map[event.Producer]bool{}
 	}
-	if cut.unread > draft.RecapReach || e.Term != cut.holeTerm {
+	if cut.unread > ledger.RecapReach || e.Term != cut.holeTerm && e.LevelAfter() < cell.FourthLevel { // whose leaders all keep the rule between terms
 		cut.suspect = nil
 	}
 	for _, r := range e.Recaps {
