@@ -8,10 +8,10 @@
 
 **Cause.** Definitions are numbered in order, so no later block of a generation can be read without those of the damaged entry. A generation lasts up to two minutes. A reader needs its cursor's lookback, so damage that far behind it counts too.
 
-**Fix.** None yet. These were weighed, and none has been built:
+**Fix.** The leader [repeats definitions](../2400-definitions-are-repeated.md) until two copies are a sector apart. A bad header also used to hide the intact records up to the next point of the segment's index, 16 KiB at most. A read now finds the next intact header.
 
-- Reading later blocks with the definitions before the damage, checked by each block's `share`. That saves only the events of sandboxes that were defined earlier.
-- Guessing how many definitions the damage had, checked in the same way. That fails if it had the tenant or the form.
-- Repeating each definition in a later block. That ends the fault unless both copies are damaged, and doubles the bytes of definitions.
+**Cost.** Definitions are in the log twice: 18% more bytes in a short run of a large cell, and 50% more with lives of seconds. CPU and closes did not change measurably.
 
-**Test.** `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox`, which is expected to fail.
+**What is left.** Damage to over 4 KiB can take both copies. And damage up to two minutes behind the readers still makes a recovery cut the log, so the damaged entry's own events must land again or be declared lost, though they were billed.
+
+**Test.** `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox`, `TestP1ADamagedSectorMakesNoIntactBlockUnreadable` and `TestDamageHidesOnlyTheRecordsThatItTouches`. `TestBug5440AWipedHostLosesOnlyTheEventsOfADamagedSector` has real processes. The simulation checks the rule at every entry.
