@@ -19,6 +19,7 @@ const (
 	CauseBacklog            Cause = "backlog"
 	CauseAwaitsConfirmation Cause = "awaits_confirmation"
 	CauseAwaitsWatermark    Cause = "awaits_watermark"
+	CauseAwaitsBiller       Cause = "awaits_biller"
 	CauseAwaitsRetries      Cause = "awaits_retries"
 	CauseSlowLink           Cause = "slow_link"
 	CauseHostDescriptors    Cause = "host_descriptors"

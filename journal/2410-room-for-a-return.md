@@ -30,7 +30,7 @@ With the full allowance, the return still stopped at 62,084 of 120,000 events. F
 | And the cutoff waits for the returning host | Right on real processes. In the seeded test, over a third of 100 returns named a healthy host, since live events still ran ahead. |
 | And no later window begins | All of 400 seeds pass. A planted bug then showed that the new field was no longer needed, so no format changed. |
 
-So the cutoff *rests* once the horizon has stopped it, until the watermark has caught up. Bills were waiting for the horizon in any case.
+So the cutoff *rests* once the horizon has stopped it, until the watermark has caught up. Bills were waiting for the horizon in any case. The biller's pacing is off meanwhile: it takes up late events only as the cutoff moves, so each would wait for the other.
 
 ## Figures
 

@@ -30,7 +30,7 @@ const (
 	forgetAfter = time.Minute
 	// A cell counts as waiting for waitLasts after it has said so, since it does not wait while it lands its share.
 	waitLasts = 2 * helpingTime
-	// A closing stage that leaves a helping waiting for stuckAfter has no close to protect, and must not hold the watermark back.
+	// A biller that leaves a helping waiting for stuckAfter has no close to protect, and must not hold the watermark back.
 	stuckAfter = 2 * time.Minute
 )
 
@@ -163,7 +163,7 @@ func (p *backlogPace) taper(cutoff event.Time) float64 {
 	return min(max(left.Seconds()/min(2*helpingTime, window/5).Seconds(), least), 1)
 }
 
-// word takes how far a cell has been folded and the windows are committed, and returns what to tell it. It reports false if the closing stage is stuck.
+// word takes how far a cell has been folded and the windows are committed, and returns what to tell it. It reports false if the biller is stuck.
 func (p *backlogPace) word(slot int, at core.Position, closed event.Time, now time.Time) (takenUp cell.Cursor, room int, works bool) {
 	const mostPositions = 256
 	p.mu.Lock()
@@ -171,11 +171,13 @@ func (p *backlogPace) word(slot int, at core.Position, closed event.Time, now ti
 	p.quota.noteClosed(closed, p.helping(now), now)
 	c := &p.cells[slot]
 	c.folded = append(c.folded[:min(len(c.folded), mostPositions)], at)
-	if c.Used == 0 || !c.Waits {
-		c.movedAt = now
-	}
+	before := c.folded[0].Cursor
 	for len(c.folded) > 1 && c.folded[1].LateDue < p.begun {
-		c.folded, c.movedAt = c.folded[1:], now
+		c.folded = c.folded[1:]
+	}
+	// A cell that has waited since the last move still lands a turn now and then, and does not wait during that.
+	if c.folded[0].Cursor != before || c.Used == 0 || c.Events == 0 || !c.Waits && c.waitedAt.Before(c.movedAt) {
+		c.movedAt = now
 	}
 	return c.folded[0].Cursor, p.roomOf(c, now), now.Sub(c.movedAt) < stuckAfter
 }

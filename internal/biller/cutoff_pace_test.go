@@ -300,6 +300,27 @@ func TestABillerWhoseClosingIsStuckLetsTheBacklogsLand(t *testing.T) {
 	}
 }
 
+// Whatever the biller says, its cell lands a turn now and then, and does not wait meanwhile.
+func TestBug6033ABillerThatIsStuckLetsGoWhateverStands(t *testing.T) {
+	for stage, lateDue := range map[string]event.Time{"closing": modelTime(time.Second), "reading": modelTime(-time.Second)} {
+		for _, landsTurns := range []bool{false, true} {
+			pace, began, works := newBacklogPace(1, 1, modelWindow), time.Unix(1e9, 0), true
+			pace.begin(modelTime(0), 0, began)
+			for since := time.Duration(0); works && since < stuckAfter+time.Second; since += reader.ProgressEvery {
+				_, _, works = pace.word(0, core.Position{Cursor: cell.Cursor{Index: 7}, LateDue: lateDue}, modelTime(0), began.Add(since))
+				if !works && since < stuckAfter {
+					t.Fatalf("with %s stuck, the biller lets go after %v", stage, since)
+				}
+				backlog := cell.PassedBacklog{Events: 1 << 30, Used: 1 << 20, Cutoff: modelTime(since), Waits: !landsTurns || since%time.Minute < 55*time.Second}
+				pace.heard(0, backlog, modelTime(0), began.Add(since))
+			}
+			if works {
+				t.Errorf("with %s stuck and turns landing %t, the biller still holds the backlog", stage, landsTurns)
+			}
+		}
+	}
+}
+
 // The first is about fleet-return twice over, whose biller reads 45 million late events a second and could commit those of a window in 6 s.
 func TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime(t *testing.T) {
 	t.Parallel()

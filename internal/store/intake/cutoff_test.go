@@ -281,6 +281,33 @@ func TestAPassedHostsBacklogWaitsForTheBillerAndOtherBacklogsDoNot(t *testing.T)
 	away.wantLanded(batches * each)
 }
 
+// passedBehindABiller returns a host whose backlog finds no room in a biller.
+func passedBehindABiller(t *testing.T, space int64) (r *rig, away *host) {
+	r, hosts := newCutoffRig(t, 2)
+	here, left := hosts[0], r.now.Wall
+	r.leader.cfg.Retain, r.space = 4*time.Second, space
+	r.keepBilling(10*time.Second, here)
+	testkit.Must(r.leader.Progress(Registration{Name: "tally", Owner: "db", Cursor: cell.Cursor{Index: r.index + 1}}, 0, r.now))
+	away = r.connect(hosts[1].again())
+	away.sendBacklog(1<<30, left, left)
+	r.keepUp(time.Second, here)
+	return r, away
+}
+
+func TestBug6032ABacklogThatWaitsForABillerSaysSo(t *testing.T) {
+	r, away := passedBehindABiller(t, 1<<40)
+	away.wantLanded(0)
+	if h := r.watermark().HeldBy[0]; h.Cause != cell.CauseAwaitsBiller || !h.Passed {
+		t.Fatalf("the watermark is held by %+v", h)
+	}
+}
+
+// The biller takes up late events only once the cutoff has moved, and that waits for them.
+func TestBug5108NoBacklogWaitsForABillerWhileTheCutoffRests(t *testing.T) {
+	_, away := passedBehindABiller(t, testReserve+64<<20)
+	away.wantLanded(1)
+}
+
 // A session must not land a moment's worth at the cell's full speed before it is found to be passed, nor under a new leader.
 func TestBug5620APassedHostsBacklogWaitsFromItsFirstBatch(t *testing.T) {
 	for name, newLeader := range map[string]bool{"told": false, "new leader": true} {

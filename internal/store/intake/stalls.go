@@ -150,7 +150,8 @@ func (m leaderMemory) Connection(id event.Producer, now clock.Now) (stall.Connec
 		Applied: s.applied, AgentVersion: s.agentVersion, Trouble: s.report.Trouble, Detail: s.report.Detail, Since: s.since,
 		Unlanded: s.unlanded(), Backlog: s.account.HasBacklog(), Queued: len(s.queue) > 0, BoundInFlight: s.head.Bound > s.applied.Bound,
 		LacksRoom: m.lacksRoom(s), PastHorizon: m.tooFarAhead(s), AwaitsRetries: s.report.AwaitsRetries, SlowLink: s.pulse.SlowLink(now),
-		ClockBehind: s.clockBehind(m.term.cellClock, now), MaxSkew: s.maxSkew(), Grace: s.grace, Excused: s.pulse.Excused(), RisenAt: s.presence.risenAt,
+		AwaitsBiller: len(s.queue) > 0 && m.awaitsBiller(s, now),
+		ClockBehind:  s.clockBehind(m.term.cellClock, now), MaxSkew: s.maxSkew(), Grace: s.grace, Excused: s.pulse.Excused(), RisenAt: s.presence.risenAt,
 	}, true
 }
 

@@ -33,9 +33,9 @@ func (c *Core) remainderOf(s *Session) flow.Remainder {
 	return flow.Remainder{Events: int(min(max(s.report.SavedSeq, landed+1)-landed, mostEvents)), Span: max(c.term.head.Cutoff().Sub(s.head.Bound), 0)}
 }
 
-// awaitsBiller reports whether the backlog of s would only keep a biller from the next cut.
+// awaitsBiller reports whether the backlog of s would only keep a biller from the next cut. While the cutoff rests, that cut waits for the backlog.
 func (c *Core) awaitsBiller(s *Session, now clock.Now) bool {
-	return s.account.Yields() && !s.account.Turn.Lasts() && c.term.cutter.tether.Taut(now)
+	return s.account.Yields() && !s.account.Turn.Lasts() && c.term.cutter.tether.Taut(now) && !c.cutoffRests()
 }
 
 // Progress takes the word of a registered reader that it has taken up the log before r.Cursor, and has room for so many

@@ -75,6 +75,11 @@ var explanations = map[cell.Cause]explanation{
 		detail: "its events wait, to leave room for those of the hosts that are further behind",
 		remedy: "end the stall of the host with the lowest bound, or give the replicas more room",
 	},
+	cell.CauseAwaitsBiller: {
+		reason: cell.Backlog,
+		detail: "its backlog waits for a biller at the cutoff to bill what has landed",
+		remedy: "wait; if no window closes, read the biller's log. A biller that bills nothing lets the backlog go after two minutes",
+	},
 	cell.CauseStoreSlow: {reason: cell.Backlog, detail: "the followers are slow to take the leader's entries", remedy: checkReplicas},
 	cell.CauseStoreBusy: {reason: cell.Backlog, detail: "its events wait in the leader's queue", remedy: checkReplicas},
 	cell.CauseHold:      {reason: cell.Hold, remedy: "wait for the hold to end or expire, or delete it: GET /v1/holds on the host's agent lists them"},

@@ -59,6 +59,8 @@ func (v *View) causeOf(c Connection) cell.Cause {
 		return cell.CauseStoreFull
 	case c.PastHorizon:
 		return cell.CauseAwaitsWatermark
+	case c.AwaitsBiller:
+		return cell.CauseAwaitsBiller
 	case slowStore && c.Backlog: // any host builds up a backlog while the store is slow
 		return cell.CauseStoreSlow
 	case c.SlowLink && (late || c.Backlog):

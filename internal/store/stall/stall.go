@@ -82,6 +82,8 @@ type Connection struct {
 	LacksRoom bool
 	// PastHorizon is true if the host's next batch waits for the watermark to come nearer.
 	PastHorizon bool
+	// AwaitsBiller is true if the host's backlog waits until a biller at the cutoff has room for it.
+	AwaitsBiller bool
 	// AwaitsRetries is true if the host keeps its bound still for its callers' retries.
 	AwaitsRetries bool
 	// SlowLink is true if a message from the host was lately slow to arrive.
