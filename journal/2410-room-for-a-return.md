@@ -18,7 +18,8 @@ The first four were weighed by reading the code, and were not built.
 | Move the backlog's events, as [in a jam](651-ending-a-jam.md) | They were promised their times. |
 | Allow every absent host 32 MiB a second | It deletes a rule, and drains any return. But with a short `--retain`, one dead host stops every bill after an hour for each 110 GiB, in place of 31 hours. With 8 GiB set aside at the cutoff, which is the same for a small store, the test of bug 5122 failed. |
 | Set 192 MiB aside everywhere | With 200 MiB and a host with grants away, a healthy host with `--ack landed` could save nothing (bug 2078). |
-| **Set aside 256 MiB at the cutoff, and 64 at the frontier** | Chosen. Both are about the most that leaves those two bugs fixed. A store with no more room than that allows the full 32 MiB a second. In a larger one this only moves the limit. |
+| Set 64 MiB aside for hosts with grants | It helps only stores of under 85 MiB, and the test of bug 2078 needed more room. Taken out again. |
+| **Set 256 MiB aside at the cutoff** | Chosen. It is about the most that leaves bug 5122 fixed. A store with no more room than that allows the full 32 MiB a second. In a larger one this only moves the limit. |
 
 ## The allowance was only one cause
 

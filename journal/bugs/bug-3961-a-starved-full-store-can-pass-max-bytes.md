@@ -1,6 +1,6 @@
 # Bug 3961: a starved, full store can pass `--max-bytes`
 
-**Open.**
+**Partly fixed.**
 
 **Area.** store
 
@@ -10,6 +10,10 @@
 
 **The test was wrong too.** Its 3 MiB had held ten seconds of a packed log. With no packing the store was full before anything was old enough to drop, so the case no longer showed retention in a store of the documented size. It now has 9 MiB. The case for space keeps 3. A second reader found the check of the drop as strict as before, and the check of the size weaker: the case no longer fills its store. `TestAFullStorePushesBackUntilItsReaderMovesOn` still checks the size of a full one.
 
-**Why it is open.** A batch that waited for room of its own size could wait for good, if it is the one that lets the oldest window seal. The leader would have to split it by bytes.
+**Fix.** The leader did split a large batch, but into equal counts of events, so a part could have nearly all of its bytes. Such a part is now split again, down to a sixteenth of the reserve or one event. And no batch lands that is larger than the free space.
 
-**Test.** `TestBug3961TheLastBatchThatAStoreTakesFitsInIt`.
+**Cost.** Uneven parts are encoded more than once. In a store of under 2 MiB, one very large event can now wait for room.
+
+**What is left.** A voter still stores whatever a majority has room for. That may be what the test saw. If it refused, a replica with a lower `--max-bytes` than its peers would stop being a copy, and replicas that were all full could not commit what frees them. That was reasoned, and not tried.
+
+**Tests.** `TestBug3961TheLastBatchThatAStoreTakesFitsInIt` and `TestBug3961AnUnevenBatchLandsInPartsThatFit`. `TestBug3961AVoterKeepsToItsBudget` expects the failure that is left.

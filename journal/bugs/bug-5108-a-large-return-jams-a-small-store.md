@@ -8,10 +8,10 @@
 
 **Cause.** [The horizon](../158-a-horizon-for-small-stores.md) allows a passed host 1 MiB for each second of its absence, so that bills can go on. Live events land that far ahead of the watermark. Retention frees only a prefix of the log, and keeps those events until their windows seal, which needs the whole backlog to land behind them. And with any allowance, the windows that the cell keeps for a biller at the cutoff pinned the whole return.
 
-**Fix.** 256 MiB is set aside beyond the allowance, and 64 for hosts with grants. Once the horizon has stopped the cutoff, that waits for the returning hosts. A full store also gives the biller a second to move its position, before it passes anyone. [Journal 2410](../2410-room-for-a-return.md) has what else was tried.
+**Fix.** At the cutoff, 256 MiB is set aside beyond the allowance. Once the horizon has stopped the cutoff, that waits for the returning hosts. A full store also gives the biller a second to move its position, before it passes anyone. [Journal 2410](../2410-room-for-a-return.md) has what else was tried.
 
 **Cost.** In an absence longer than `--retain`, bills stop up to 256 s sooner. In a store of under 340 MiB that is after `--retain`, or a second for each free 32 MiB. Appends with `--ack landed` then wait too.
 
-**What is left.** In a larger store, a host that saved more than the room set aside and 1 MiB a second still jams it. That needs a way to drop sealed windows from the middle of the log, as bug 2078 does.
+**What is left.** In a larger store, a host that saved more than the room set aside and 1 MiB a second still jams it. So does a host with grants that saved more than 1 MiB a second. That needs a way to drop sealed windows from the middle of the log, as bug 2078 does.
 
 **Tests.** `TestBug5108AReturnLargerThanTheStoreDrainsAtTheCutoff`, and `TestBug5108AnyReturnDrainsPastABillerAtTheCutoff` with `-return-seeds N`. `TestBug5108AReturnBeyondItsAllowanceDrainsAtTheCutoff` expects the failure that is left.

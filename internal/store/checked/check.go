@@ -60,10 +60,30 @@ func (c Checker) Receive(sent *wire.Batch, limits Limits) (whole *Batch, parts [
 		if whole.Numbered() {
 			return whole, nil, fmt.Errorf("the batch at seq %d must land in parts: %w", sent.FirstSeq, ErrNeedsOrdinary)
 		}
-		events, span := limits.forParts(whole)
-		parts, err = c.split(sent, events, span)
+		parts, err = c.partsWithin(whole, limits)
 	}
 	return whole, parts, err
+}
+
+// partsWithin splits a batch that is over the limits. Events differ in size, so a part may have to be split again.
+func (c Checker) partsWithin(b *Batch, limits Limits) (all []*Batch, err error) {
+	events, span := limits.forParts(b)
+	parts, err := c.split(b.Batch, events, span)
+	if err != nil {
+		return nil, err
+	}
+	parts[len(parts)-1].Partial = b.Partial
+	byLoad := Limits{Load: limits.Load}
+	for _, part := range parts {
+		smaller := []*Batch{part}
+		if byLoad.exceededBy(part) {
+			if smaller, err = c.partsWithin(part, byLoad); err != nil {
+				return nil, err
+			}
+		}
+		all = append(all, smaller...)
+	}
+	return all, nil
 }
 
 // ReceiveSmall is Receive for a caller that cannot wait. It returns nil unless the batch is small, sound and within the limits.

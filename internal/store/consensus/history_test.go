@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,19 @@ func TestACopyKeepsToItsBudgetAndGoesOnAfterRetention(t *testing.T) {
 	}
 	c.retain = 100
 	c.converge()
+}
+
+func TestBug3961AVoterKeepsToItsBudget(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.runFor(5 * time.Second)
+	_, follower, _ := c.roles()
+	follower.cfg.MaxBytes = 2 * follower.Log().Bytes()
+	c.runFor(15 * time.Second)
+	var wrong error
+	if got := follower.Log().Bytes(); got > follower.cfg.MaxBytes {
+		wrong = fmt.Errorf("the log takes %d bytes of %d", got, follower.cfg.MaxBytes)
+	}
+	testkit.KnownBug(t, 3961, wrong)
 }
 
 func TestP3ACopySurvivesACrashAtEveryStep(t *testing.T) {

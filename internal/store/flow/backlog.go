@@ -49,6 +49,8 @@ type Backlog[S any] struct {
 	ratedAt time.Duration
 	// perSecond is the smoothed rate at which events of backlog commit.
 	perSecond float64
+	// landedAt is the last time ratedAt at which some had.
+	landedAt time.Duration
 }
 
 // NewBacklog returns the Backlog of a new leader.
@@ -151,6 +153,9 @@ func (b *Backlog[S]) measureRate(now clock.Now) {
 		return
 	}
 	rate := b.landed / elapsed.Seconds()
+	if rate > 0 {
+		b.landedAt = now.Boot
+	}
 	if b.perSecond >= 1 && b.Wanted() {
 		rate = (rate + b.perSecond) / 2
 	}
@@ -159,7 +164,8 @@ func (b *Backlog[S]) measureRate(now clock.Now) {
 
 // SecondsToLand estimates how long so many events of backlog will take. It is zero if there is no rate to go by.
 func (b *Backlog[S]) SecondsToLand(events uint64) float64 {
-	if b.perSecond < 1 {
+	const standsAfter = 3 * time.Second // the rate halves in each second in which nothing lands
+	if b.perSecond < 1 || b.ratedAt-b.landedAt >= standsAfter {
 		return 0
 	}
 	return float64(events) / b.perSecond

@@ -23,9 +23,9 @@ const mostBytesPerSecond = 32 << 20
 // bills wait for what the horizon keeps out, so such hosts are counted.
 const passedBytesPerSecond = 1 << 20
 
-// These are set aside for those hosts besides, since over a short absence one host can save far more than a cell's peak.
+// burstAtCutoff is set aside besides for the hosts that the cutoff has passed, since one host can briefly save far more than that.
 // Any amount is a guess, and stops the bills of a smaller store sooner. See journal/2410-room-for-a-return.md.
-const burstAtCutoff, burstAtFrontier = 256 << 20, 64 << 20
+const burstAtCutoff = 256 << 20
 
 // pastHorizon reports whether a time is too far ahead of the watermark. Retain is never too far,
 // since the store is sized for that much traffic.
@@ -60,7 +60,7 @@ func (c *Core) burstBytes() float64 {
 	if c.term.head.BilledAtCutoff() {
 		return burstAtCutoff
 	}
-	return burstAtFrontier
+	return 0
 }
 
 // billedAhead is how far windows can be billed: the frontier, or the window of a cutoff that is billed.

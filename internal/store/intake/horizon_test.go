@@ -177,7 +177,7 @@ func holdsOtherTenants(t *testing.T, free int64) error {
 }
 
 func TestBug2078AnAbsenceHoldsOnlyItsOwnTenantsWhileThereIsRoomForItsBacklog(t *testing.T) {
-	testkit.Check(t, holdsOtherTenants(t, burstAtFrontier+30*passedBytesPerSecond))
+	testkit.Check(t, holdsOtherTenants(t, 30*passedBytesPerSecond))
 }
 
 func TestBug2078AnAbsencePastTheHorizonHoldsOnlyTheHostsOwnTenants(t *testing.T) {

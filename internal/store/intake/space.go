@@ -75,7 +75,8 @@ func (c *Core) heldBack(s *Session) bool { return c.lacksRoom(s) || c.tooFarAhea
 
 // lacksRoom reports whether the store is too full for the events of s.
 func (c *Core) lacksRoom(s *Session) bool {
-	return c.term.room == full || c.term.room == tight && (!c.holdsWindow(s.head.Bound) || c.jams(s))
+	t := c.term
+	return t.room == full || t.room == tight && (!c.holdsWindow(s.head.Bound) || c.jams(s)) || len(s.queue) > 0 && int64(s.queue[0].Size()) > t.free
 }
 
 // holdsWindow reports whether the oldest unsealed window waits for a producer with this bound.

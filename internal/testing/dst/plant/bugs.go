@@ -78,6 +78,7 @@ var bugs = []bug{
 	{"room: live events run ahead of a cutoff that rests", "store/intake/horizon.go", "head.Cutoff() && c.cutoffRests()", "head.Cutoff() && false"},
 	{"room: a biller has no time to move its position", "store/intake/cutoff.go", "now.Boot-c.jamBegan >= reportLag", "true"},
 	{"room: a thinned mark forgets that a host was passed", "store/ledger/retention.go", " && next.Unsealed != 0 {", " && false {"},
+	{"room: a part is never split again", "store/checked/check.go", "if byLoad.exceededBy(part) {", "if false {"},
 	{"room: the cutoff goes on with no host", "store/intake/cutoff.go", "case h.Cause == cell.CauseStoreFull:", "case false:"},
 
 	// Failover.
@@ -529,6 +530,7 @@ var byHand = map[string]test{
 	"room: live events run ahead of a cutoff that rests":              {"store/intake", "TestBug5108"},
 	"room: a biller has no time to move its position":                 {"store/intake", "TestBug5108"},
 	"room: a thinned mark forgets that a host was passed":             {"store/intake", "TestBug6030"},
+	"room: a part is never split again":                               {"store/intake", "TestBug3961"},
 	"room: the cutoff goes on with no host":                           {"store/intake", "TestBug3860"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
