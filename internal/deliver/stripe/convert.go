@@ -122,7 +122,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed)
 			return err
 		}
 	}
-	changed, finished := false, false
+	changed, finished, wasBilled := false, false, false
 	if earlier != nil {
 		open, err := tx.OpenRow(&c.open)
 		if err != nil {
@@ -131,6 +131,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed)
 		c.record.Waiting = earlier.Waiting
 		untouched := open && len(c.open.Charges)+len(earlier.Waiting) == 0
 		changed, finished = earlier.Digest != c.record.Digest && !untouched, !open && len(earlier.Waiting) == 0
+		wasBilled = earlier.Tenant != "" && !untouched
 	}
 	_, known := r.mapping.Customers[c.row.Tenant]
 	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
@@ -142,8 +143,13 @@ func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed)
 		}
 	}
 	switch {
-	case settled && !compared, known && c.customer == "":
+	case settled && !compared:
 		c.open.Waits = false
+	case known && c.customer == "" && (!changed || !wasBilled):
+		c.open.Waits = false
+		if wasBilled { // Stripe still has it
+			c.record.Tenant = c.row.Tenant
+		}
 	case changed:
 		c.refuse(rowChanged, "the row has changed since it was sent to Stripe: correct the difference in Stripe")
 		return nil

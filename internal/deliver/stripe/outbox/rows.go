@@ -11,7 +11,7 @@ import (
 type Row struct {
 	WindowEnd int64
 	ID        string
-	Tenant    string          // for PutRow; empty if the row is not billed
+	Tenant    string          // empty if the row is not billed
 	Digest    int64           // of the row's lines
 	Waiting   map[string]bool // the amounts that an earlier release left unconverted, if it converted the others
 }
@@ -20,7 +20,7 @@ type Row struct {
 func (t *Tx) Row(windowEnd int64, id string) (*Row, error) {
 	row := &Row{WindowEnd: windowEnd, ID: id}
 	var waiting []byte
-	found, err := t.scan([]any{&row.Digest, &waiting}, "SELECT digest, waiting FROM stripe_rows WHERE window_end = ? AND id = ?", windowEnd, id)
+	found, err := t.scan([]any{&row.Digest, &waiting, &row.Tenant}, "SELECT digest, waiting, tenant FROM stripe_rows WHERE window_end = ? AND id = ?", windowEnd, id)
 	if !found {
 		return nil, err
 	}
