@@ -32,7 +32,8 @@ def lacks_its_take_after_damage(cell: Cell, e: Record) -> bool:
     """A journal that may have lost its table cannot know of a reboot, so it marks a renew whose take it never saw."""
     damaged = any(r["t"] < micros(e["time"]) / 1e6 for r in cell.ops(e["host"], "damage_text"))
     own = (x for x in cell.stream if all(x.get(k) == e.get(k) for k in ("host", "tenant", "sandbox")))
-    return damaged and e["type"] == "renew" and not any(x["type"] in TAKES and x["seq"] < e["seq"] for x in own)
+    took = any(x["type"] in TAKES and (x["epoch"], x["seq"]) < (e["epoch"], e["seq"]) for x in own)
+    return damaged and e["type"] == "renew" and not took
 
 
 def is_end_of_a_boot(cell: Cell, host: str, t: float) -> bool:
@@ -43,11 +44,19 @@ def is_end_of_a_boot(cell: Cell, host: str, t: float) -> bool:
 
 
 def is_down_dated_ahead(cell: Cell, e: Record) -> bool:
-    """Whether e's down is the time of an earlier event of its sandbox, which was sent before a reboot and dated after it."""
+    """Whether e's down is the time of an earlier event of its sandbox, which is dated after a reboot and may be from before it.
+
+    Either it was sent before, or it is marked and dated in the outage, which a writer outlives since the reboot is pretended.
+    """
     boots = [r["t"] for r in cell.ops(e["host"], "new_boot")]
+
+    def may_precede(x: Record, boot: float) -> bool:
+        back = min((t for t, _ in cell.stories[e["host"]].starts if t > boot), default=boot)
+        return cell.sent.get(key(x), boot) < boot or bool(x.get("guessed")) and x["t"] / 1e6 < back
+
     own = (x for x in cell.stream if all(x.get(k) == e.get(k) for k in ("host", "epoch", "tenant", "sandbox")))
     return any(
-        x["seq"] < e["seq"] and x["time"] == e["down"] and cell.sent.get(key(x), boot) < boot < x["t"] / 1e6
+        x["seq"] < e["seq"] and x["time"] == e["down"] and boot < x["t"] / 1e6 and may_precede(x, boot)
         for x in own
         for boot in boots
     )

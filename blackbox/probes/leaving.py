@@ -116,7 +116,9 @@ class Leaving(Probe):
         self.epoch(self.host())
         members, sandbox = self.fleet.members[self.cell], new_sandbox()
         self.on(members, "kill", "store")
-        replies = [self.append(event(sandbox))]
+        # After damage and a reboot, a journal refuses a stop with no time unless it knows the sandbox.
+        first = event(sandbox, type="claim", values=LEASED) if self.n.setting("damaged") else event(sandbox)
+        replies = [self.append(first)]
         self.seconds = 1
         self.outage([self.name], "kill", "agent")
         self.fleet.until(self.name, "start with no store", lambda: self.fleet.agent(self.name))
