@@ -77,16 +77,26 @@ func (u usage) minus(other usage) usage {
 	return difference
 }
 
+// exact is an integer that no JSON reader rounds: beyond ±(2^53 − 1) it is a decimal string.
+type exact struct{ big.Int }
+
+func (n *exact) MarshalJSON() ([]byte, error) {
+	if n.BitLen() > 53 {
+		return json.Marshal(n.String())
+	}
+	return n.Int.MarshalJSON()
+}
+
 type line struct {
-	Start       event.Time          `json:"window_start"`
-	End         event.Time          `json:"window_end"`
-	Tenant      string              `json:"tenant"`
-	Dimensions  json.RawMessage     `json:"dimensions"`
-	RunningUS   big.Int             `json:"running_us"`
-	VCPUMilliUS big.Int             `json:"vcpu_milli_us"`
-	MemoryMiBUS big.Int             `json:"memory_mib_us"`
-	Values      map[string]*big.Int `json:"values"`
-	SizesUS     map[string]*big.Int `json:"sizes_us"`
+	Start       event.Time        `json:"window_start"`
+	End         event.Time        `json:"window_end"`
+	Tenant      string            `json:"tenant"`
+	Dimensions  json.RawMessage   `json:"dimensions"`
+	RunningUS   exact             `json:"running_us"`
+	VCPUMilliUS exact             `json:"vcpu_milli_us"`
+	MemoryMiBUS exact             `json:"memory_mib_us"`
+	Values      map[string]*exact `json:"values"`
+	SizesUS     map[string]*exact `json:"sizes_us"`
 }
 
 // lines returns one for each tenant and set of dimensions, in order.
@@ -95,7 +105,7 @@ func (u usage) lines() []*line {
 	for i, amount := range u {
 		key := [2]string{i.tenant, i.dimensions}
 		if found[key] == nil {
-			found[key] = &line{Tenant: i.tenant, Dimensions: []byte(i.dimensions), Values: map[string]*big.Int{}, SizesUS: map[string]*big.Int{}}
+			found[key] = &line{Tenant: i.tenant, Dimensions: []byte(i.dimensions), Values: map[string]*exact{}, SizesUS: map[string]*exact{}}
 		}
 		found[key].set(i, amount)
 	}
@@ -113,8 +123,8 @@ func (l *line) set(i item, amount *big.Int) {
 	case "memory_mib_us":
 		l.MemoryMiBUS.Set(amount)
 	case "sizes_us":
-		l.SizesUS[i.name] = amount
+		l.SizesUS[i.name] = &exact{*amount}
 	case "values":
-		l.Values[i.name] = amount
+		l.Values[i.name] = &exact{*amount}
 	}
 }
