@@ -476,6 +476,28 @@ func TestBug6100ATakeThatIsGivenAfterItsStopIsChargedUpToThat(t *testing.T) {
 	}
 }
 
+// The daemon starts a dead sandbox's name again, and says yes to it before it records the start.
+func TestBug6102AYesToANewRunChargesNoAbsenceOfTheDeadOne(t *testing.T) {
+	for _, datedFirst := range []bool{true, false} {
+		s := newScene(t)
+		dead := s.confirm(s.named(Start, 1))
+		s.idle(time.Minute)
+		testkit.Check(t, s.restart(tracker.Config{}, false, dead))
+		s.advance(10 * sceneLease)
+		start := s.named(Start, 2)
+		s.pass(time.Second)
+		if !datedFirst {
+			start = earlier(start, -time.Second)
+		}
+		s.confirm(start)
+		s.pass(10 * time.Second)
+		ran := between(start, s.confirm(s.named(End, 0)))
+		if got := billOf(s.events(start.Name)); got.running < ran || got.running > ran+time.Second.Microseconds() || datedFirst && got.running != ran {
+			t.Errorf("%d µs, and at most a second of yeses, are billed as %+v: %s", ran, got, describe(s.events(start.Name)))
+		}
+	}
+}
+
 // The daemon rightly leaves a dead sandbox unnamed, and then records a new run of that name which began just before.
 func TestBug5800ALateRunAfterAnAssumedEndIsChargedUpToItsEnd(t *testing.T) {
 	for _, startIsSaved := range []bool{true, false} {

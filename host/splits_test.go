@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -72,5 +73,23 @@ func TestBug5060NoWindowListsARenewThatALatePauseOverrules(t *testing.T) {
 				t.Errorf("the time from %v to %v is listed: %s", u.From.Sub(worldStart), u.To.Sub(worldStart), describe(events))
 			}
 		})
+	}
+}
+
+func TestBug6106NoWindowListsAnAssumedEndThatAHistoryOverrulesAfterAnOutage(t *testing.T) {
+	s := newScene(t)
+	start := s.confirm(s.named(Start, 1))
+	s.pass(1500 * time.Millisecond)
+	s.idle(time.Minute)
+	testkit.Check(t, s.restart(tracker.Config{}, false, start))
+	testkit.Check(t, s.journal.Close())
+	s.now = s.now.Add(8 * time.Second)
+	s.open()
+	testkit.Check(t, s.restart(tracker.Config{Resumed: true}, true, start))
+	s.pass(time.Second)
+	ran := between(start, s.confirm(s.named(End, 0)))
+	s.wantBill(usage{ran, ran, 0})
+	if events := s.events(start.Name); listedAtAnyEnd(events) != nil {
+		t.Errorf("the run is listed: %s", describe(events))
 	}
 }

@@ -104,6 +104,15 @@ func (c *Core) overruleClearingUp(s *sandbox, take tag) {
 	}
 }
 
+// explainsYes reports whether a change is a start that accounts for the yes which overruled its name's assumed end.
+// A daemon may say yes to a new sandbox before it records the start, and even before the time that it gives that start.
+func (c *Core) explainsYes(s *sandbox, p *Pending) bool {
+	if p.history || p.step != Start || !s.runs || !s.unnamed || s.found == event.Unset || c.clockWasWrong && !p.prompt {
+		return false
+	}
+	return s.last().has(replayed) && c.began.Time < p.event.Time && p.event.Time <= s.found.Add(c.cfg.Lease)
+}
+
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was
 // about the earlier run. Its missing note would make the new run free until then, so a renew goes on either side of the note.
 func (c *Core) overruleNo(s *sandbox) {

@@ -60,3 +60,9 @@ func (c *Core) overruledAges(s *sandbox, change tag, read event.Uptime) (oldest,
 	}
 	return math.MaxInt64, 0, last != event.Unset
 }
+
+// mayUndoAssumedEnd reports whether the history has a change's sandbox running, though the journal does not list it.
+// The change's heard note then overrules an earlier tracker's assumed end, and needs its early notes even if the change is a repeat.
+func (c *Core) mayUndoAssumedEnd(p *Pending) bool {
+	return p.history && !c.started && p.sandbox.runs && !p.step.Stops() && c.listed[p.name()] == nil
+}

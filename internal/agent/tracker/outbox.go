@@ -180,7 +180,7 @@ func (c *Core) changeBatch() *Batch {
 			b.Events = append(b.Events, c.doubtEvent(p))
 		}
 		if heard {
-			b.Events = c.appendEarlyHeard(b.Events, p.sandbox, tagOf(p.id), p.uptime, true)
+			b.Events = c.appendEarlyHeard(b.Events, p.sandbox, tagOf(p.id), p.uptime, !c.mayUndoAssumedEnd(p))
 		}
 		if out.withHeard {
 			b.Events = append(b.Events, c.heardEvent(p))

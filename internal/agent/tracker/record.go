@@ -38,6 +38,7 @@ type Pending struct {
 	signsEnd      uint64        // the place of the last of those signs in their queue
 	replacesRun   bool          // it is a take or stop of a sandbox whose last run may have ended at an unknown time
 	clearsUp      bool          // it is such a stop; see Core.clearsUp
+	explainsYes   bool          // see Core.explainsYes
 	ifNew         error         // for a resize outside any run: its refusal, unless the journal has it
 	mustBeLast    bool          // see event.Hints
 	aged          bool          // it has meters and grew too old in a queue, so it is sent again with word of that
@@ -245,7 +246,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	s = c.getOrAdd(change.Name)
 	c.revive(s, p)
 	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
-	p.clearsUp = c.clearsUp(s, p, change.Unnamed)
+	p.clearsUp, p.explainsYes = c.clearsUp(s, p, change.Unnamed), c.explainsYes(s, p)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
 	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew || p.clearsUp

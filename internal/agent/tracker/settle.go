@@ -84,6 +84,10 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 		kind, at := p.doubtBefore()
 		c.say(p.sandbox, kind, at)
 	}
+	if p.sandbox != nil && fresh && p.explainsYes { // a note goes on either side of the renew that overruled the assumed end
+		c.say(p.sandbox, missingNote, c.began.justBefore().justBefore())
+		c.say(p.sandbox, missingNote, c.lastAssumed)
+	}
 	// The journal has just dated a fresh change. The wall clock may have shown the time of an older change again,
 	// so the list says better which breaks followed that one, unless the list has dropped the sandbox.
 	datable := c.canDate(p) || c.cfg.BreaksSince != nil && (fresh || l == nil && c.incomplete && p.sandbox != nil && p.known() == p.sandbox.last())
