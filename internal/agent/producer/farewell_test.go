@@ -69,15 +69,18 @@ func TestBug5034AProducerTellsTheCellOfASandboxThatARebootHasEnded(t *testing.T)
 	}
 }
 
-// sleepingClock is the system's clock, and takes some of the time that has passed for a suspension.
+// sleepingClock is the system's clock, ahead by the time for which it has been suspended.
 type sleepingClock struct {
 	clock.System
 	slept atomic.Int64
 }
 
 func (c *sleepingClock) Now() clock.Now {
-	now := c.System.Now()
-	now.Suspended = time.Duration(c.slept.Load())
+	return afterSleep(c.System.Now(), time.Duration(c.slept.Load()))
+}
+
+func afterSleep(now clock.Now, slept time.Duration) clock.Now {
+	now.Wall, now.Boot, now.Suspended = now.Wall.Add(slept), now.Boot+slept, slept
 	return now
 }
 
@@ -90,11 +93,11 @@ func TestBug3305AnAppendGoesBehindTheNotesOfASuspension(t *testing.T) {
 	p := c.open(cfg)
 	p.SayFarewells()
 	began := testkit.Must(p.Append(c.ctx, []event.Event{claimForAnHour("s")}))[0].Time
-	p.locked(func() { // so that nothing else looks at the clocks meanwhile
-		time.Sleep(slept)
-		p.journal.NoteAlive(machine.Now())
-		time.Sleep(2 * slept)
+	p.locked(func() { // the journal looks on either side, and saves no note until it is asked
+		before := machine.Now()
+		p.journal.NoteAlive(before)
 		machine.slept.Store(int64(slept))
+		p.journal.NoteAlive(afterSleep(before, slept))
 	})
 	ended := testkit.Must(p.Append(c.ctx, []event.Event{{Type: event.Reap, Tenant: "t", Sandbox: "s"}}))[0].Time
 	c.eventually("the suspension is free", func() bool { return c.billed() == ended.Sub(began)-slept })
