@@ -354,6 +354,115 @@ func TestBug5804ASuspensionThatNoJournalSawFreesNoTimeThatRan(t *testing.T) {
 	}
 }
 
+// The journal is closed for 20 s of waking time, and for an hour's suspension in the middle of those.
+func TestBug3305ASuspensionThatNoJournalSawIsFreeForARunThatSpansIt(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	for _, name := range []string{"renews", "stops", "backfills", "pauses", "stops late"} {
+		r.save(plainEvent(event.Claim, name, 30*time.Second))
+	}
+	began := r.now.Wall
+	r.NoteAlive(r.now)
+	r.must(r.Close())
+	r.elapse(5 * time.Second)
+	pause, lateStop := r.withUptime(plainEvent(event.Hibernate, "pauses", 0)), r.withUptime(plainEvent(event.Reap, "stops late", 0))
+	r.elapse(time.Hour + 10*time.Second)
+	r.now.Suspended = time.Hour
+	wake := r.withUptime(plainEvent(event.Wake, "pauses", 30*time.Second))
+	r.elapse(5 * time.Second)
+	r.reopen()
+	r.passAwake(0)
+	r.saveAwake(pause, wake)
+	for renew := plainEvent(event.Renew, "backfills", 0); began < r.now.Wall; began = began.Add(10 * time.Second) {
+		renew.Time = began
+		r.backfill(renew)
+	}
+	r.passAwake(2 * time.Second)
+	r.saveAwake(plainEvent(event.Renew, "renews", 0), plainEvent(event.Reap, "stops", 0), plainEvent(event.Renew, "backfills", 0), plainEvent(event.Renew, "pauses", 0))
+	r.saveAwake(plainEvent(event.Renew, "stops late", 0))
+	for _, want := range []int{4, 0} {
+		notes := r.SuspensionNotes(r.now)
+		if r.backfill(notes...); len(notes) != want {
+			t.Fatalf("the notes are %+v", notes)
+		}
+	}
+	r.passAwake(3 * time.Second)
+	r.saveAwake(plainEvent(event.Reap, "renews", 0), plainEvent(event.Reap, "backfills", 0), plainEvent(event.Reap, "pauses", 0), lateStop)
+	for name, seconds := range map[string]int{"renews": 25, "stops": 22, "backfills": 25, "pauses": 15, "stops late": 5} {
+		r.wantBill(name, time.Duration(seconds)*time.Second, true)
+	}
+}
+
+// backfill saves events whose times are by the journal's clock.
+func (r *rig) backfill(events ...event.Event) {
+	_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, Slice(events), make([]dedupe.Saved, len(events)), r.now)
+	r.must(err)
+	r.Flush()
+}
+
+// quickReboot has the machine off for a second, and the journal opened a second later.
+func (r *rig) quickReboot() {
+	r.now.Wall, r.now.Boot, r.options.BootID = r.now.Wall.Add(2*time.Second), time.Second, r.options.BootID+"+"
+	r.reopen()
+	r.pass(0)
+}
+
+func TestBug5920ABackfilledRenewFromJustBeforeAQuickRebootIsOfTheEarlierBoot(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(plainEvent(event.Claim, "s", 30*time.Second))
+	renew, began := plainEvent(event.Renew, "s", 0), r.now.Wall
+	r.must(r.Close())
+	r.elapse(21 * time.Second)
+	end := r.withUptime(plainEvent(event.Reap, "s", 0))
+	r.quickReboot()
+	for _, after := range []time.Duration{10 * time.Second, 20 * time.Second} {
+		renew.Time = began.Add(after)
+		r.backfill(renew)
+	}
+	r.disk.Kill()
+	r.reopen()
+	r.pass(0)
+	if listed := r.Running().Sandboxes[0]; listed.Ended != renew.Time {
+		t.Errorf("the list has %+v", listed)
+	}
+	r.save(end)
+	r.wantBill("s", 21*time.Second, false)
+}
+
+func TestBug5921AStopThatIsDatedJustAfterTheLastSignOfLifeHasItsBoot(t *testing.T) {
+	for unseen, wantListed := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		r := newLevelled(t, cell.HighestLevel)
+		start, end := plainEvent(event.Claim, "s", 2*time.Minute), plainEvent(event.Reap, "s", 0)
+		start.Tracked, end.Tracked = true, true
+		r.save(start)
+		r.rebootAfter(func() {
+			r.elapse(unseen)
+			end = r.withUptime(end)
+		})
+		r.save(end)
+		r.wantBill("s", unseen, wantListed)
+	}
+}
+
+func TestBug6104AStopThatIsDatedJustBeforeItsTakeEndsItsSandbox(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	for _, name := range []string{"stopped", "runs on", "claimed again", "claimed again"} {
+		r.save(plainEvent(event.Claim, name, time.Hour))
+	}
+	for _, name := range []string{"stopped", "runs on", "claimed again"} {
+		reap := plainEvent(event.Reap, name, 0)
+		reap.Time = r.now.Wall.Add(-20 * time.Millisecond)
+		r.save(reap)
+	}
+	r.pass(2 * time.Second)
+	r.save(plainEvent(event.Renew, "runs on", 0))
+	r.rebootAfter(func() {})
+	if listed := r.Running().Sandboxes; len(listed) != 2 || listed[0].Sandbox != "claimed again" || listed[1].Sandbox != "runs on" {
+		t.Errorf("the list is %+v", listed)
+	}
+	r.sayFarewells(time.Hour)
+	r.wantBill("stopped", 0, false)
+}
+
 func TestBug3305ACellAtLevel3GetsAMarkAndNoNote(t *testing.T) {
 	r := newLevelled(t, cell.ThirdLevel)
 	r.save(plainEvent(event.Claim, "s", time.Minute))

@@ -9,6 +9,7 @@ import (
 
 // After a suspension, the journal saves a note with its bounds for each untracked sandbox that slept. The notes must go before
 // those sandboxes' next events, since the list then no longer shows that they slept. An event that finds no note is marked.
+// If the journal was closed meanwhile, a note must wait for the event that shows its sandbox to have run through all that time.
 
 // HasSlept reports, quickly, whether the machine has been suspended since SuspensionNotes last found nothing to say.
 func (j *Journal) HasSlept(now clock.Now) bool {
@@ -31,10 +32,14 @@ func (j *Journal) SuspensionNotes(now clock.Now) (notes Slice) {
 // firstSuspensionNotes goes through the suspensions that ended after a time, in order.
 func (j *Journal) firstSuspensionNotes(oldest event.Time) (notes Slice) {
 	for _, s := range j.clocks.Suspensions() {
-		if s.Up <= oldest || j.mayHaveOutlived(s.Down) { // a copy's original may have run meanwhile
+		find, from := j.sandboxes.Sleepers, s.Down
+		if s.Since != event.Unset {
+			find, from = j.sandboxes.Spanners, s.Since
+		}
+		if s.Up <= oldest || j.mayHaveOutlived(from) { // a copy's original may have run meanwhile
 			continue
 		}
-		for _, name := range j.sandboxes.Sleepers(s.Down, s.Up, notesPerAppend) {
+		for _, name := range find(from, s.Up, notesPerAppend) {
 			notes = append(notes, event.Event{
 				Type: event.Note, Note: event.Sign, Tracked: true, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.Up, Down: s.Down,
 			})

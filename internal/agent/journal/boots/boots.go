@@ -221,6 +221,21 @@ func (t Table) Find(at event.Uptime, shown event.Time, maxSkew time.Duration) in
 	return -1
 }
 
+// FindLast returns the index of the stretch that ended a kernel's boot, if a reading of that boot is just after its last look, or -1.
+// The last looks are lost with the power. The reading shows that the machine was still up, and the time that the wall clock
+// showed with it that the clock had not stepped. So no long break can lie before it.
+func (t Table) FindLast(at event.Uptime, shown event.Time, maxSkew time.Duration) int {
+	for i := len(t) - 1; i >= 0; i-- {
+		if s := &t[i]; s.KernelID == at.BootID {
+			if at.Elapsed > s.To && at.Elapsed <= s.To+maxSkew && clock.OffsetOf(shown, at.Elapsed).Within(maxSkew, s.Wall) {
+				return i
+			}
+			break
+		}
+	}
+	return -1
+}
+
 // Seen returns the index of the stretch that had a look at the present kernel's boot, or -1.
 func (t Table) Seen(uptime time.Duration) int {
 	for i := len(t) - 1; i >= 0 && t[i].KernelID == t[len(t)-1].KernelID; i-- {

@@ -79,6 +79,11 @@ func (s *List) NamesEarlierBoot(e *event.Event, at event.Time) bool {
 	return at < v.Least.At(v.Opened) && s.clocks.Walls.Saw(e.Hints.Uptime.BootID)
 }
 
+// PrecedesBoot reports whether a true time is from before the machine came up after a reboot.
+func (s *List) PrecedesBoot(at event.Time) bool {
+	return s.Down().Time != event.Unset && s.Vitals.Least != 0 && at < s.Vitals.Least.At(0)
+}
+
 // takenBack reports whether some of the events are earlier than they first were, as after a fast clock's shift.
 func takenBack(c *event.Columns) bool {
 	for _, e := range c.All() {

@@ -93,10 +93,19 @@ func (pl *Placer) Place(given, placed *event.Event, seq event.Seq, least event.T
 	if result.Record.Spell != event.Unset {
 		from = pl.list.Source(result.Record.Spell)
 	}
-	if at := retime.Billed(placed); given.Type.IsLifecycle() && result.Dating.Uptime != nil && at > from.Until && pl.list.NamesEarlierBoot(given, at) {
+	if at := retime.Billed(placed); given.Type.IsLifecycle() && at > from.Until && pl.isOfEarlierBoot(given, at, &result.Dating, a) {
 		result.Flags, from.Until = wal.FlagEarlierBoot, event.MaxTime
 	}
 	result.Record = pl.dateStop(given, placed, &result, a, from)
 	result.Record = pl.markUndated(given, a, result.Record, from)
 	return result
+}
+
+// isOfEarlierBoot is for an event whose time is too near the boot to tell by itself, since its clock may be off by the skew.
+// An uptime names its boot, and a time by the journal's checked clock needs no such margin.
+func (pl *Placer) isOfEarlierBoot(given *event.Event, at event.Time, d *stamp.Dating, a *Append) bool {
+	if d.Uptime != nil {
+		return pl.list.NamesEarlierBoot(given, at)
+	}
+	return a.At.ByJournal && given.Time != event.Unset && !a.At.Unchecked && !d.Unchecked() && pl.list.PrecedesBoot(at)
 }

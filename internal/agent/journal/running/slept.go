@@ -16,6 +16,22 @@ func (t *Table) Sleepers(down, up event.Time, most int) (found []Name) {
 	return found
 }
 
+// Spanners is Sleepers for a suspension that can have been anywhere from down up to seen. Its place changes no total of a run that
+// began before that time and has had an event after it. Any other run may have ended before the suspension, or begun after it.
+func (t *Table) Spanners(down, seen event.Time, most int) (found []Name) {
+	for i := 0; i < len(t.entries) && len(found) < most; i++ {
+		e := &t.entries[i]
+		began, lasted := e.began, e.turned
+		if e.live && !e.twice {
+			began, lasted = e.turned, e.Time
+		}
+		if began != event.Unset && began <= down && lasted >= seen && e.slept <= down && e.Ended == event.Unset && !e.tracked && !e.unclaimed {
+			found = append(found, e.name())
+		}
+	}
+	return found
+}
+
 // mayBeCoveredAt is coveredAt, but allows for a lease that a suspension has paused.
 func (e *entry) mayBeCoveredAt(now event.Time) bool {
 	return e.coveredAt(now) || e.live && e.slept > e.Time

@@ -47,7 +47,7 @@ const (
 	FlagPromptTimes                   // some event's time names no clock, and was near the reading of a wall clock that was not checked yet
 	FlagRemoteTimes                   // some event's time names no clock, and was far from the wall clock's reading
 	FlagOwnSavedAt                    // with FlagRemoteTimes: SavedAt is the journal's reading at an append, and not a caller's
-	FlagEarlierBoot                   // the events' uptimes name a boot before the one that saved them, and their times do not show that
+	FlagEarlierBoot                   // the events are of a boot before the one that saved them, and their times alone do not show that
 )
 
 // Origin is how a record's events came to be saved. The log stores it, and keeps it through every rewrite.
