@@ -123,6 +123,11 @@ func (b *Book) billRound(r *round) error {
 		if err := b.billShards(r, first, some); err != nil {
 			return err
 		}
+		if end == ident.Shards || b.isFullOfVisitors() { // serving them may read all of the archive, however few they are
+			if err := b.serveVisitors(r); err != nil {
+				return err
+			}
+		}
 	}
 	if err := b.billUnnamed(r, &b.store.Unnamed); err != nil {
 		return err
@@ -161,11 +166,11 @@ func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
 	return &round{Slice: slice, window: to.window, totals: to, party: party, prepays: !b.store.Budget.Crowded.Load()}
 }
 
-// billShards bills consecutive shards, the first of which has the given number.
+// billShards bills consecutive shards, the first of which has the given number. It leaves their visitors waiting.
 func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 	stowed, held := b.store.Stowed()
 	nanos := (6*r.Size() + held*nanosPerSandbox + stowed*nanosPerStowed) / ident.Shards * len(some)
-	err := b.workOpenly(r, len(some), nanos, func(w *worker, i int) error {
+	return b.workOpenly(r, len(some), nanos, func(w *worker, i int) error {
 		if r.Shards[first+i] { // an excerpt is finishing the round
 			return nil
 		}
@@ -181,10 +186,6 @@ func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 		w.billShard()
 		return b.store.Fit(some[i], had)
 	})
-	if err != nil {
-		return err
-	}
-	return b.serveVisitors(r)
 }
 
 // work has the workers do tasks of a round, and then adds what they gathered to its totals.

@@ -2,6 +2,7 @@ package billing_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,11 +33,20 @@ type agedBook struct {
 type countedPages struct {
 	memdb.DB
 	finds int
+	read  atomic.Int64 // pages, by either method
+}
+
+func (p *countedPages) Scan(file, from int64, limit int) ([]history.Page, error) {
+	pages, err := p.DB.Scan(file, from, limit)
+	p.read.Add(int64(len(pages)))
+	return pages, err
 }
 
 func (p *countedPages) Find(files, numbers []int64) ([]history.Page, error) {
 	p.finds++
-	return p.DB.Find(files, numbers)
+	pages, err := p.DB.Find(files, numbers)
+	p.read.Add(int64(len(pages)))
+	return pages, err
 }
 
 type agedHost struct{ cell, host int }

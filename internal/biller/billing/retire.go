@@ -17,11 +17,11 @@ func (w *worker) retire(sb *state.Sandbox, name string, steps []rules.Step) {
 	}
 	w.list = w.book.store.EncodeSteps(append(w.list[:0], sb.Older()...), steps, state.Unarchivable)
 	w.archiveList(sb, name)
-	w.book.store.Departures[sb.Key[0]].Add(sb.Key.Locator(w.book.Tenants.Value(sb.Tenant)), w.End)
+	w.book.store.Departures[sb.Key[0]].Add(sb.Key.Locator(w.book.Tenants.Value(sb.Tenant)), sb.Rests(), w.Start)
 }
 
 // departuresShare is the part of the memory that state.Departures may take.
-const departuresShare = 64
+const departuresShare = 16
 
 // rememberDepartures comes before each slice, given its start. Only the cutoff makes late events common enough to repay the memory.
 func (b *Book) rememberDepartures(start event.Time) {
@@ -37,7 +37,7 @@ func (b *Book) Proven(through event.Time) {
 }
 
 // horizonOfNewcomer returns the Horizon of a sandbox that its shard lacks, given the worker's arrivals. Any earlier life of its name
-// had come to rest when it left memory.
+// had come to rest before it left memory.
 func (w *worker) horizonOfNewcomer(key *ident.Key, tenant uint32) event.Time {
 	from := w.Start
 	for i := range w.arrivals {

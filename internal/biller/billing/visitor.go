@@ -68,6 +68,16 @@ func (v *visitor) unsplit(s rules.Step) rules.Step {
 	return s
 }
 
+// isFullOfVisitors reports whether those that wait take an eighth of the memory.
+func (b *Book) isFullOfVisitors() bool {
+	const bytesPerVisitor = 1 << 10
+	visitors := 0
+	for _, w := range b.workers {
+		visitors += len(w.waiting)
+	}
+	return int64(visitors)*bytesPerVisitor >= b.MaxBytes/8
+}
+
 // serveVisitors bills the sandboxes that wait, and returns them to their shards.
 func (b *Book) serveVisitors(r *round) error {
 	const nanosPerVisitor = 1000

@@ -149,6 +149,9 @@ func (w *folder) body(p *producer, t *track) []byte {
 func (w *folder) write(p *producer, t *track, more []byte) {
 	old := t.body.length
 	if length := old + uint32(len(more)); length > t.body.room {
+		if text := w.desk.text; cap(text)-len(text) < int(2*length) { // append alone would copy a backlog's text five times
+			w.desk.text = slices.Grow(text, len(text))
+		}
 		t.body = appendBody(&w.desk.text, w.body(p, t), 2*length)
 		t.body.onDesk = true
 	}

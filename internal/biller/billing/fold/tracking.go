@@ -105,7 +105,7 @@ func (p *producer) needsWeeding() bool {
 func (w *folder) weed(p *producer, keep func(*track) bool) {
 	warm.Slice(p.tracks)
 	warm.Slice(p.text)
-	kept := tracking{tracks: p.tracks[:0], tags: p.tags[:0], index: p.index, text: w.desk.text[:0]}
+	kept := tracking{tracks: p.tracks[:0], tags: p.tags[:0], index: p.index, text: slices.Grow(w.desk.text[:0], len(p.text))}
 	var t track
 	for i := range p.tracks {
 		if p.unpack(i, &t); !keep(&t) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -14,6 +15,9 @@ import (
 // memory. It needs them only as far back as some host is behind, so mostly it has few. A checkpoint has them too, since a
 // restart or a standby may come between a host's leaving and its return.
 //
+// A name counts as having left when it came to rest, which for a late one is long before it was billed. So the sandboxes of a
+// return are the first to be forgotten, once the return is past them, and do not push out those that it has yet to come to.
+//
 //	departures  any number, oldest first, of: until | text of any number of: fingerprint (4, little-endian)
 
 // Departures has the names that have left one shard. The zero value knows nothing, and remembers nothing.
@@ -22,14 +26,14 @@ type Departures struct {
 	// floor is when all the names had left that it does not have.
 	floor  event.Time
 	tables []departed // oldest first; none is changed once it is here
-	latest []uint32   // that are in no table yet
-	until  event.Time // when those had left, and all before them
+	// latest lists those that are in no table yet. The late ones are apart, as a table is only as old as its newest name.
+	latest [2]departed
 }
 
-// departed is an open-addressed table of fingerprints, three quarters full. An empty slot has 0.
+// departed is some fingerprints. As a table it is open-addressed and three quarters full, and an empty slot has 0.
 type departed struct {
 	slots []uint32
-	until event.Time
+	until event.Time // when all of them had left
 }
 
 const printBytes = 4
@@ -61,7 +65,7 @@ func (st *Store) RememberDepartures(bytes int64, until event.Time) {
 		slots /= 2
 	}
 	for i := range st.Departures {
-		st.Departures[i] = Departures{slots: slots, mostTables: all / slots, floor: until, until: until}
+		st.Departures[i] = Departures{slots: slots, mostTables: all / slots, floor: until}
 	}
 }
 
@@ -75,38 +79,51 @@ func (st *Store) TrimDepartures(through event.Time) {
 		for len(d.tables) > 0 && d.tables[0].until <= through {
 			d.dropOldest()
 		}
-		if len(d.latest) > 0 && d.until <= through {
-			d.floor, d.latest = d.until, nil
+		for j, list := range d.latest {
+			if list.until <= through {
+				d.floor, d.latest[j] = max(d.floor, list.until), departed{}
+			}
 		}
 	}
 }
 
-func (d *Departures) dropOldest() { d.floor, d.tables = d.tables[0].until, slices.Clone(d.tables[1:]) }
+func (d *Departures) dropOldest() {
+	d.floor, d.tables = max(d.floor, d.tables[0].until), slices.Clone(d.tables[1:])
+}
 
-// Add notes that the name with a locator has left, in a slice with an end.
-func (d *Departures) Add(locator int64, end event.Time) { d.add(fingerprintOf(locator), end) }
+// Add notes that the name with a locator has left at a time, given the start of the slice that is being billed.
+func (d *Departures) Add(locator int64, left, start event.Time) {
+	d.add(&d.latest[bit(left < start)], fingerprintOf(locator), left)
+}
 
-func (d *Departures) add(print uint32, end event.Time) {
-	if d.slots == 0 {
+func (d *Departures) add(list *departed, print uint32, left event.Time) {
+	if d.slots == 0 || left <= d.floor {
 		return
 	}
-	d.latest, d.until = append(d.latest, print), max(d.until, end)
-	if len(d.latest) < d.slots/4*3 {
+	list.slots, list.until = append(list.slots, print), max(list.until, left)
+	if len(list.slots) < d.slots/4*3 {
 		return
 	}
-	table := departed{make([]uint32, d.slots), d.until}
-	for _, print := range d.latest {
+	table := departed{make([]uint32, d.slots), list.until}
+	for _, print := range list.slots {
 		*table.slot(print) = print
 	}
-	if d.tables, d.latest = append(d.tables, table), nil; len(d.tables) > d.mostTables {
+	if d.tables, *list = inOrder(d.tables, table), (departed{}); len(d.tables) > d.mostTables {
 		d.dropOldest()
 	}
+}
+
+// inOrder returns a new list of some tables and some more, oldest first.
+func inOrder(tables []departed, more ...departed) []departed {
+	all := slices.Concat(tables, more)
+	slices.SortStableFunc(all, func(a, b departed) int { return cmp.Compare(a.until, b.until) })
+	return all
 }
 
 // LeftBy returns a time by which the name with a locator had last left memory, if it ever has. That may be MaxTime.
 func (d *Departures) LeftBy(locator int64) event.Time {
 	print := fingerprintOf(locator)
-	if d.slots == 0 || slices.Contains(d.latest, print) {
+	if d.slots == 0 || slices.Contains(d.latest[0].slots, print) || slices.Contains(d.latest[1].slots, print) {
 		return event.MaxTime
 	}
 	for i := range d.tables {
@@ -120,7 +137,9 @@ func (d *Departures) LeftBy(locator int64) event.Time {
 // clone returns a copy that can be used beside the original.
 func (d *Departures) clone() Departures {
 	twin := *d
-	twin.tables, twin.latest = slices.Clip(d.tables), slices.Clip(d.latest)
+	for i, list := range d.latest {
+		twin.latest[i].slots = slices.Clip(list.slots)
+	}
 	return twin
 }
 
@@ -134,12 +153,12 @@ func (st *Store) DepartedBy() (floor event.Time) {
 
 // savedBytes is about what append adds.
 func (d *Departures) savedBytes() int {
-	return printBytes * (len(d.tables)*d.slots/4*3 + len(d.latest))
+	return printBytes * (len(d.tables)*d.slots/4*3 + len(d.latest[0].slots) + len(d.latest[1].slots))
 }
 
 func (d *Departures) append(dst []byte) []byte {
 	var prints []byte
-	for _, t := range append(slices.Clip(d.tables), departed{d.latest, d.until}) {
+	for _, t := range inOrder(d.tables, d.latest[:]...) {
 		prints = prints[:0]
 		for _, print := range t.slots {
 			if print != 0 {
@@ -156,9 +175,12 @@ func (d *Departures) append(dst []byte) []byte {
 // read adds all that is left of a reader. The zero Departures passes over it.
 func (d *Departures) read(r *varint.Reader) {
 	for r.Len() > 0 {
-		until, prints := event.Time(r.Uint()), r.Sized()
+		until, prints, rest := event.Time(r.Uint()), r.Sized(), departed{}
 		for ; r.Check(len(prints)%printBytes == 0) && len(prints) > 0; prints = prints[printBytes:] {
-			d.add(max(binary.LittleEndian.Uint32(prints), 1), until)
+			d.add(&rest, max(binary.LittleEndian.Uint32(prints), 1), until)
+		}
+		for _, print := range rest.slots { // that fill no table; all but the newest count as late
+			d.add(&d.latest[bit(r.Len() > 0)], print, until)
 		}
 	}
 }

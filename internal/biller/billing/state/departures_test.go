@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -17,19 +18,20 @@ func TestNoNameLeftLaterThanItsDeparturesSay(t *testing.T) {
 		st.RememberDepartures(ident.Shards*4<<r.IntN(10), event.Unset)
 		d, left := &st.Departures[0], map[int64]event.Time{}
 		var copied Departures
-		var copiedAt event.Time
+		var hadLeft map[int64]event.Time
 		spared := 0
 		for now := event.Time(1); now < 500; now++ {
 			for range r.IntN(4) {
 				locator := r.Int64N(1000)
-				d.Add(locator, now)
-				left[locator] = now
+				at := max(now-event.Time(r.IntN(2)*r.IntN(100)), 1)
+				d.Add(locator, at, now)
+				left[locator] = max(left[locator], at)
 			}
 			switch r.IntN(40) {
 			case 0:
 				st.TrimDepartures(now - event.Time(r.IntN(100)))
 			case 1:
-				copied, copiedAt = d.clone(), now
+				copied, hadLeft = d.clone(), maps.Clone(left)
 			case 2: // a restart, with more or less memory
 				saved, floor := varint.NewReader(d.append(nil)), d.floor
 				st.Runs = []history.Run{{}}
@@ -42,7 +44,7 @@ func TestNoNameLeftLaterThanItsDeparturesSay(t *testing.T) {
 			for range 20 {
 				locator := r.Int64N(1000)
 				at := left[locator]
-				if d.LeftBy(locator) < at || at <= copiedAt && copied.LeftBy(locator) < at {
+				if d.LeftBy(locator) < at || copied.LeftBy(locator) < hadLeft[locator] {
 					t.Fatalf("seed %d: %d left at %d, and not by %d or %d", seed, locator, at, d.LeftBy(locator), copied.LeftBy(locator))
 				}
 				if d.LeftBy(locator) < now {
