@@ -1,13 +1,11 @@
 package biller
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestBug5820AnAdoptionFreesTheStandbysScratchFile(t *testing.T) {
@@ -18,9 +16,10 @@ func TestBug5820AnAdoptionFreesTheStandbysScratchFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.dropOwn()
-	var wrong error
 	if size := w.own.size(); size > 0 {
-		wrong = fmt.Errorf("%d bytes still count toward the standby's limit", size)
+		t.Errorf("%d bytes still count toward the standby's limit", size)
 	}
-	testkit.KnownBug(t, 5820, wrong)
+	if _, found, _ := w.own.pages(1, []int64{0}, 1); found {
+		t.Error("a preview would read the file from a place that later files take")
+	}
 }

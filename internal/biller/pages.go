@@ -64,8 +64,9 @@ func (w *writer) ownBacklog() int64 {
 	return int64(w.state.waitingBytes)
 }
 
-// dropOwn has a standby never write that history. A preview may still be reading it.
+// dropOwn lets go of that history. A preview that still needs it finds a page missing, and is made again.
 func (w *writer) dropOwn() {
+	w.own.keepOnly(nil)
 	_ = w.update(w.ctx, nil, func() { w.state = pageQueue{} })
 }
 
