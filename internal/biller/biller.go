@@ -173,6 +173,8 @@ type biller struct {
 	reached     atomic.Pointer[billdb.Closed] // the same, for the registrars
 	committing  atomic.Int64                  // the end of the last window that was queued for its commit, likewise
 	published   atomic.Int64                  // closed.Whole, for the other stages
+	keptThrough atomic.Int64                  // the end of the last checkpoint, likewise
+	writing     atomic.Pointer[writer]        // that of the pass, or nil
 }
 
 // Run bills until ctx ends, and then returns nil. It outlasts outages of the cells and of the
@@ -209,10 +211,15 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 	if len(sources) == 0 {
 		return errors.New("there is no cell to bill")
 	}
-	ctx, stop := context.WithCancel(ctx)
+	process := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(process))
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer stop()
+	asking.Go(func() {
+		b.awaitStop(ctx, process)
+		stop()
+	})
 	asking.Go(func() { b.db.WatchPrimary(ctx, b.Log) })
 	b.roll = rollCall{answers: make(chan named, len(sources)), began: time.Now()}
 	for _, s := range sources {

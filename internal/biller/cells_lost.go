@@ -33,6 +33,9 @@ func (b *biller) checkLost() error {
 
 // loseCell drops a cell with whatever it had that the database lacks, unless the database's cells have changed.
 func (b *biller) loseCell(ctx context.Context, name string) error {
+	if err := b.awaitRescues(ctx); err != nil {
+		return err
+	}
 	slot := b.pin.Named(name)
 	lose := func(ctx context.Context) (bool, error) { return b.db.LoseCell(ctx, b.pin, slot, b.now(ctx)) }
 	if forgotten, found, err := b.findForgotten(ctx, name); err != nil {

@@ -258,8 +258,9 @@ func (s *folding) handOver() (full bool) {
 		s.copier.wait() // the transcript must have the slice's events
 		end := sealed.End
 		for _, t := range s.tails {
-			t.skipTo(end)
+			t.seal(end, event.Time(s.keptThrough.Load()))
 		}
+		s.sealedThrough.Store(int64(end))
 		s.announceFirst(sealed)
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}

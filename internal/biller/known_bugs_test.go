@@ -3,8 +3,6 @@ package biller
 import (
 	"database/sql"
 	"fmt"
-	"log/slog"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,28 +31,14 @@ func TestBug2262AStandbyTakesOverFromABillerThatFrozeInACommitToSQLite(t *testin
 	testkit.KnownBug(t, 2262, err)
 }
 
-// The second cell falls silent after a reap. A save takes twice as long as the manual has the biller run on.
-func TestBug5012ALostCellKeepsWhatWasReadOfItThoughSavingIsSlow(t *testing.T) {
+func TestBug5012AKillLosesNothingOfASilentCellThoughItIsBusyAndSavingIsSlow(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h, config := withLargeState(billingtest.Parse("b 0 claim; 1/a 0 claim lease=7200 size=1; 1/a 3590 reap", time.Hour)), tempDB(t)
-		h.End = minute(60)
-		slow := stages{Handler: slog.DiscardHandler, save: 2 * cellPatience, over: new(atomic.Bool)}
-		config.Log = slog.New(slow)
-		eve, silent, cells := minute(60).Add(-25*time.Second), minute(60).Add(-3*time.Second), cellsOf(h, 1)
-		slow.over.Store(true)
-		m := startOnCells(t, config, []*fakeCell{inSteps(cells[0], eve, silent), inSteps(cells[1], eve, silent)}, eve)
-		time.Sleep(time.Second)
-		slow.over.Store(false)
-		m.allow(silent)
-		time.Sleep(cellPatience)
-		db := testkit.Must(billdb.Open(t.Context(), config.DB))
-		defer db.Close()
+		x := newSilence(t, 2*cellPatience, busyTail)
 		var wrong error
-		if saved := testkit.Must(db.Load(t.Context())).Last().Through(); saved <= minute(60).Add(-10*time.Second) {
-			wrong = fmt.Errorf("the database has the sealed slices only through %v", saved)
+		if billed := x.loseCell(x.kill()); billed != 3590*time.Second {
+			wrong = fmt.Errorf("the sandbox is billed %v", billed)
 		}
-		m.stop()
 		testkit.KnownBug(t, 5012, wrong)
 	})
 }

@@ -33,7 +33,11 @@ func (a *activity) advance() { a.advancedAt.Store(time.Now().UnixNano()) }
 
 // report says whether there has been a step since the last report, and an advance within some time.
 func (a *activity) report(within time.Duration) bool {
-	return (a.ended.Swap(false) || a.underway.Load() > 0) && time.Since(time.Unix(0, a.advancedAt.Load())) < within
+	return (a.ended.Swap(false) || a.underway.Load() > 0) && a.hasAdvanced(within)
+}
+
+func (a *activity) hasAdvanced(within time.Duration) bool {
+	return time.Since(time.Unix(0, a.advancedAt.Load())) < within
 }
 
 // bill notes a step of the closing stage.
@@ -62,5 +66,5 @@ func (w *writer) working() (working, closing bool) {
 	billing := l.billing.ended.Load() || l.rereading.Load() == 0
 	billing = l.billing.report(patience) && billing
 	closing, onlyWrites := w.isClosing()
-	return l.writing.report(patience) && closing || billing && !onlyWrites, closing
+	return l.writing.report(patience) && closing || billing && !onlyWrites || w.isRescuing(), closing
 }

@@ -44,8 +44,8 @@ type pass struct {
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
-	// queuedThrough is the end of the last window whose slices have all been queued.
-	queuedThrough atomic.Int64
+	// sealedThrough is the end of the last slice that has been queued, and queuedThrough that of the last window.
+	sealedThrough, queuedThrough atomic.Int64
 	// hasPart says that a part is queued or being billed. There is one at a time, so that the most urgent goes next.
 	hasPart atomic.Bool
 	// level says that the biller has caught up with the cells, and they with their hosts.
@@ -198,6 +198,8 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		}
 	}()
 	w := newWriter(writing, p, session)
+	p.writing.Store(w)
+	defer p.writing.Store(nil)
 	standby, err := p.takeRole(ctx, w, &saved)
 	if err != nil {
 		return err

@@ -18,12 +18,17 @@ import (
 // A checkpoint has only the slices that every cell has sealed. So a cell that is destroyed would take with it all that the
 // biller had read beyond those, which in a stall is a lot. The biller keeps those batches, and stores them once the cell
 // has been silent for a while. A pass that finds the cell lost begins by folding them.
+//
+// The sealed slices since the last checkpoint need a save, which for a large book takes long. So a tail also keeps their batches
+// while those are few. See rescue.go for what waits meanwhile.
 
 const (
 	// tailPageBytes is the content at which a page of a tail ends.
 	tailPageBytes = 64 << 10
 	// tailFileBytes is where a scratch file ends, so that it can go once its pages have.
 	tailFileBytes = 16 << 20
+	// quickTailBytes is what a database stores in about half a second. A longer tail keeps nothing that is sealed.
+	quickTailBytes = 32 << 20
 )
 
 // tail is a cell's batches, from some point on, as far as they have been folded. It is safe for concurrent use.
@@ -37,7 +42,9 @@ type tail struct {
 	dropped     int        // so many earlier ones have gone
 	tables      tailTables
 	held, bytes int
-	ceiling     int // for bytes, from when the disk was full until a slice takes some pages; or 0
+	ceiling     int        // for bytes, from when the disk was full until a slice takes some pages; or 0
+	sealed      event.Time // the end of the sealed slices
+	lacks       event.Time // the end of the pages that have gone
 	reach       cell.Cursor
 	heardAt     time.Time
 	unstored    bool
@@ -103,6 +110,9 @@ func (t *tail) add(batches []billing.Batch) {
 		t.held, t.bytes = t.held+len(page.content)-had, t.bytes+len(page.content)-had
 	}
 	t.unstored, t.heardAt = true, time.Now()
+	if t.bytes > min(t.maxHeld, quickTailBytes) {
+		t.dropBefore(t.sealed)
+	}
 	for most := cmp.Or(t.ceiling, t.maxBytes); t.bytes > most || t.held > t.maxHeld; {
 		if t.bytes > most || t.spool() != nil { // a full disk costs only what the loss of a cell would
 			t.dropFirst()
@@ -135,6 +145,7 @@ func (t *tail) dropFirst() {
 		t.held, t.bytes = t.held-len(page.content), t.bytes-len(page.content)
 		page.release()
 	}
+	t.lacks = max(t.lacks, t.pages[0].latest+1)
 	t.pages[0], t.pages, t.dropped = tailPage{}, t.pages[1:], t.dropped+1
 }
 
@@ -142,11 +153,25 @@ func (t *tail) dropFirst() {
 func (t *tail) skipTo(from event.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.dropBefore(from)
+	t.tables.dropBefore(t.dropped)
+}
+
+func (t *tail) dropBefore(from event.Time) {
 	for len(t.pages) > 0 && t.pages[0].latest < from {
 		t.dropFirst()
 		t.ceiling = 0
 	}
-	t.tables.dropBefore(t.dropped)
+}
+
+// seal takes the end of the sealed slices, and that of the last checkpoint. The pages in between stay only if all of them can.
+func (t *tail) seal(sealed, kept event.Time) {
+	t.mu.Lock()
+	if t.sealed = sealed; t.lacks > kept || t.bytes > min(t.maxHeld, quickTailBytes) {
+		kept = sealed
+	}
+	t.mu.Unlock()
+	t.skipTo(kept)
 }
 
 // shortenTails is billing.Options.FreeScratch. A tail is only a precaution, so the longest gives up its oldest file.
@@ -231,10 +256,12 @@ func (p *pass) keepTails(ctx context.Context, w *writer) {
 			if p.pin.Cells[slot].Dropped() || !t.hasFallenSilent() {
 				continue
 			}
-			p.wantsSave.Store(true) // the tail begins where the sealed slices end, and so may be empty
+			stored := w.beginRescue(event.Time(p.sealedThrough.Load()))
+			p.wantsSave.Store(true) // the tail may begin where the sealed slices end, and so be empty
 			if pages, tables, reach := t.takeIfSilent(); len(pages) > 0 {
-				p.storeTail(ctx, slot, pages, tables, reach)
+				p.storeTail(ctx, w, slot, pages, tables, reach)
 			}
+			stored()
 		}
 		if time.Since(sweptAt) > time.Minute {
 			sweptAt = time.Now()
@@ -243,24 +270,32 @@ func (p *pass) keepTails(ctx context.Context, w *writer) {
 	}
 }
 
-func (p *pass) storeTail(ctx context.Context, slot int, pages []tailPage, tables []tailTable, reach cell.Cursor) {
+func (p *pass) storeTail(ctx context.Context, w *writer, slot int, pages []tailPage, tables []tailTable, reach cell.Cursor) {
 	var latest event.Time
 	for _, page := range pages {
 		latest = max(latest, page.latest)
 	}
 	var unread error // as when the cell is back, and a file has gone
-	contents := func(yield func([]byte, error) bool) {
-		for _, page := range pages {
+	furthest := 0
+	contents := func(ctx context.Context, yield func([]byte, error) bool) {
+		for i, page := range pages {
 			if page.file != nil {
 				page.content, unread = page.file.read(page.at)
 			}
 			if !yield(page.content, unread) {
 				return
 			}
+			if i >= furthest { // of any try
+				furthest = i + 1
+				w.labour.writing.advance()
+			}
+			timerOf(ctx).restart()
 		}
 		yieldTables(slot, tables, yield)
 	}
-	put := func(ctx context.Context) error { return p.db.PutTail(ctx, slot, reach, latest, contents) }
+	put := func(ctx context.Context) error {
+		return p.db.PutTail(ctx, slot, reach, latest, func(yield func([]byte, error) bool) { contents(ctx, yield) })
+	}
 	if err := p.askWhile(ctx, put, func(error) bool { return unread == nil }); err == nil {
 		p.Log.Info("stored what was read of a silent cell", "cell", p.pin.Cells[slot].Name, "through", latest)
 	}

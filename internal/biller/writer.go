@@ -48,12 +48,12 @@ type writer struct {
 	own       ownPages
 	labour    labour
 	// newScratch makes the files of own and spool. Once the book is loaded it is the book's, whose trails make room on a full disk.
-	newScratch  func() (billing.Scratch, error)
-	onClosed    func(billing.Progress) // is told how far each commit has closed the tenants
-	ahead       atomic.Pointer[namesAhead]
-	lastLead    atomic.Pointer[billdb.Lead] // set once the writer leads
-	baseLags    atomic.Bool                 // the base checkpoint is before the end of the last closed window
-	keptThrough atomic.Int64                // the end of the last checkpoint
+	newScratch func() (billing.Scratch, error)
+	onClosed   func(billing.Progress) // is told how far each commit has closed the tenants
+	ahead      atomic.Pointer[namesAhead]
+	lastLead   atomic.Pointer[billdb.Lead] // set once the writer leads
+	baseLags   atomic.Bool                 // the base checkpoint is before the end of the last closed window
+	rescue     rescue
 
 	mu          sync.Mutex
 	changed     chan struct{}       // closed and replaced at each change of what follows
@@ -99,9 +99,7 @@ func newWriter(ctx context.Context, p *pass, session *billdb.Session) *writer {
 func (w *writer) noteBase() {
 	base := w.session.Base()
 	w.baseLags.Store(base != nil && base.Through() < w.closed.Whole)
-	if last := w.session.Last(); last != nil {
-		w.keptThrough.Store(int64(last.Through()))
-	}
+	w.keptThrough.Store(int64(cmp.Or(w.session.Last(), new(core.Checkpoint)).Through()))
 }
 
 // update waits until ready is true, and then makes a change. Both are called under the lock.

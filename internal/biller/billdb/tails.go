@@ -24,16 +24,25 @@ func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest e
 		if err := tx.QueryRowContext(ctx, "SELECT count(*) FROM tails WHERE slot = $1", int64(slot)).Scan(&number); err != nil || number > 0 {
 			return cmp.Or(err, errMoved)
 		}
+		const together = 128 // pages in one round trip
+		some := &table{name: "tails"}
+		store := func() error {
+			defer func() { some.rows = nil }()
+			return cmp.Or(db.insert(ctx, tx, some), tx.flush(ctx))
+		}
 		for page, err := range pages {
-			if err == nil {
-				_, err = tx.ExecContext(ctx, "INSERT INTO tails VALUES ($1, $2, $3, $4, $5, $6)",
-					int64(slot), number, int64(reach.Life), int64(reach.Index), int64(latest), crc.Seal(page[:len(page):len(page)]))
+			if err == nil && len(some.rows) == together {
+				err = store()
 			}
-			if number++; err != nil {
+			if err != nil {
 				return err
 			}
+			some.add(int64(slot), number, int64(reach.Life), int64(reach.Index), int64(latest), crc.Seal(page[:len(page):len(page)]))
+			number++
 		}
-		tx.count("tails", number)
+		if err := store(); err != nil {
+			return err
+		}
 		pin, err := lockPin(ctx, tx)
 		if err == nil && (slot >= len(pin.Cells) || pin.Cells[slot].Dropped()) {
 			return errMoved

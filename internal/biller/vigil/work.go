@@ -2,6 +2,7 @@ package vigil
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,6 +34,14 @@ func (v *Vigil) renewWork(ctx context.Context) {
 			_ = v.db.Roster().Renew(ctx, v.name+billdb.AtWork, list) // the next renewal tries again
 		}
 	}
+}
+
+// AnyIsWorking reports whether some biller of a database has lately said that it is.
+func AnyIsWorking(ctx context.Context, db *billdb.DB) (bool, error) {
+	entries, err := db.Roster().List(ctx)
+	return slices.ContainsFunc(entries, func(p billdb.Presence) bool {
+		return strings.HasSuffix(p.Name, billdb.AtWork) && p.Age.Abs() <= 2*Silence
+	}), err
 }
 
 // splitWork parts the billers' own entries from those of their work, which it returns by biller.
