@@ -166,7 +166,6 @@ type biller struct {
 	hasRival    bool                          // whether another biller has ever overtaken this one
 	lostCloses  int                           // how often one has done so while it was closing, since a window or a part last closed
 	watermark   event.Time                    // the highest given to OnWatermark
-	quietFrom   time.Time                     // when it last rose, or a stall was last logged
 	warnedAt    time.Time                     // of memory
 	closed      billdb.Closed                 // as the database was last seen
 	lastCommit  int64                         // the highest number that it has been seen with
@@ -195,7 +194,7 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 	config.patience, config.deference = cmp.Or(config.patience, patience), cmp.Or(config.deference, deference)
 	config.silence = cmp.Or(config.silence, cellPatience)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	b := &biller{Config: config, quietFrom: time.Now()}
+	b := &biller{Config: config}
 	probe, err := b.scratch() // so that a bad directory shows now, and not in the first long stall
 	if err != nil {
 		return fmt.Errorf("scratch directory: %w", err)

@@ -154,13 +154,14 @@ func levelOfStage(ofClose bool, began time.Time) slog.Level {
 	return slog.LevelDebug
 }
 
-// commitFirst commits a checkpoint that must come before any window. A standby goes on from the leader's instead.
+// commitFirst commits a checkpoint that must come before any window. A standby goes on from the leader's instead,
+// and keeps what it has read if both have begun alike.
 func (c *closing) commitFirst(ctx context.Context, first *core.Checkpoint) error {
 	leaderHasOne := func() bool {
 		last := c.writer.session.Saved().Checkpoint
 		return last != nil && last.Rebuilt == first.Rebuilt
 	}
-	if err := c.awaitLeader(ctx, leaderHasOne); err != nil {
+	if err := c.awaitLeader(ctx, leaderHasOne); err != nil || c.closer.HasFollowed(first) {
 		return err
 	}
 	if c.standby != nil {

@@ -35,6 +35,7 @@ type folding struct {
 	handedAt      time.Time  // when a slice was last queued
 	returnedAt    time.Time  // when a host's backlog was last seen
 	drainedAt     time.Time  // when a fold last found few pages waiting
+	quietFrom     time.Time  // when the lowest watermark last rose, or a stall was last logged
 }
 
 // feed is the pages that a cell's reader has queued.
@@ -46,7 +47,7 @@ type feed struct {
 
 func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since event.Time) *folding {
 	s := &folding{pass: p, Intake: intake, base: base, since: since, pacer: pacer{window: p.window}, lives: make([]uint64, len(p.pin.Cells))}
-	s.drainedAt = time.Now()
+	s.drainedAt, s.quietFrom = time.Now(), time.Now()
 	for range p.pin.Cells {
 		s.feeds = append(s.feeds, &feed{room: semaphore.NewWeighted(p.queuedEvents()), pages: make(chan *reader.Page, queuedPages)})
 	}
@@ -199,7 +200,9 @@ func (s *folding) advertiseOpening(i int, first *reader.Page) {
 func (s *folding) report() {
 	const stallLogInterval = time.Minute
 	low, now := s.Low(), time.Now()
-	s.low.Store(int64(low))
+	if s.low.Swap(int64(low)) < int64(low) {
+		s.quietFrom = now
+	}
 	s.copier.then(func() { s.recorder.Reach(low, s.lives) })
 	s.latest.Store(int64(s.Latest()))
 	if watermark := s.LowWatermark(); watermark > s.watermark {
@@ -208,7 +211,7 @@ func (s *folding) report() {
 		}
 	}
 	if low > s.cutoff {
-		if s.cutoff, s.quietFrom = low, now; s.OnCutoff != nil {
+		if s.cutoff = low; s.OnCutoff != nil {
 			s.OnCutoff(low)
 		}
 	}
@@ -218,7 +221,9 @@ func (s *folding) report() {
 	if now.Sub(s.quietFrom) > stallLogInterval {
 		s.quietFrom = now
 		for i, c := range s.pin.Cells {
-			if s.LowOf(i) == low {
+			if !s.feeds[i].opened && !c.Dropped() {
+				s.Log.Warn("waiting for a cell that has yet to answer", "cell", c.Name)
+			} else if s.LowOf(i) == low {
 				s.Log.Warn("waiting for a cell's watermark; `plimsoll status` says why", "cell", c.Name, "watermark", s.Watermark(i))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
@@ -109,6 +110,9 @@ func (c *closing) findsLeaderGone() bool {
 func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*standby, error) {
 	if p.leaderIsGone(time.Now()) || w.session.Leader() == w.session.Name() {
 		left, err := w.inheritance(ctx)
+		if err == nil && saved.Checkpoint == nil && saved.ClosedThrough == event.Unset { // or two would lead a new database until its first slice
+			err = p.ask(ctx, w.session.Touch)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -175,7 +179,7 @@ func (c *closing) keepWatch() error {
 	if c.findsLeaderGone() && (c.level.Load() || time.Since(c.standby.heardAt) > headStart) {
 		return c.takeOver(leaderIsSilent)
 	}
-	if time.Since(c.standby.followedAt) < followInterval {
+	if time.Since(c.standby.followedAt) < followInterval || c.last == nil { // a new database is first followed in commitFirst
 		return nil
 	}
 	return c.follow()

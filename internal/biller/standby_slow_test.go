@@ -18,15 +18,15 @@ import (
 // stages is a log that holds up the goroutine which logs a stage, so that the stage takes so long by a bubble's clock.
 type stages struct {
 	slog.Handler
-	slice, save, commit time.Duration
-	over                *atomic.Bool
+	load, slice, save, commit time.Duration
+	over                      *atomic.Bool
 }
 
 func (stages) Enabled(context.Context, slog.Level) bool { return true }
 
 func (s stages) Handle(_ context.Context, r slog.Record) error {
 	if !s.over.Load() {
-		time.Sleep(map[string]time.Duration{"billed a slice": s.slice, "made a checkpoint": s.save, "committed": s.commit}[r.Message])
+		time.Sleep(map[string]time.Duration{"loaded the checkpoint": s.load, "billed a slice": s.slice, "made a checkpoint": s.save, "committed": s.commit}[r.Message])
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -210,5 +211,49 @@ func TestAStandbyEndsTheCommitOfAFrozenLeader(t *testing.T) {
 			t.Errorf("the frozen leader wakes, and its commit gives %v", err)
 		}
 		checkBills(t, config.DB, h, billingtest.Start)
+	})
+}
+
+// The watermark stands still from the start, so both billers have read much before the database has any checkpoint.
+func TestBug6062AStandbyKeepsItsPassAtANewDatabasesFirstCheckpoint(t *testing.T) {
+	t.Parallel()
+	for name, leaderReaches := range map[string]event.Time{"the leader has only begun": minute(0), "it has closed windows": minute(8)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h, config := shortLives(), tempDB(t)
+				config.History = time.Hour
+				leader := startMember(t, config, h, event.Unset)
+				time.Sleep(time.Second)
+				standby := startMember(t, config, h, event.Unset)
+				time.Sleep(time.Second)
+				leader.allow(leaderReaches)
+				time.Sleep(5 * time.Second)
+				standby.allow(leaderReaches)
+				time.Sleep(5 * time.Second)
+				leader.stop()
+				standby.allow(h.End)
+				standby.await(t, h.End)
+				if standby.passes.Load() != 1 || standby.takeovers.Load() != 1 {
+					t.Errorf("the standby %s", standby.story())
+				}
+				checkBills(t, config.DB, h, billingtest.Start)
+			})
+		})
+	}
+}
+
+// Loading takes over a minute, as with a long transcript.
+func TestBug6063ABillerBlamesNoCellForItsOwnLoading(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, config := shortLives(), tempDB(t)
+		config.Log = slog.New(stages{Handler: slog.DiscardHandler, load: 100 * time.Second, over: new(atomic.Bool)})
+		m := startMember(t, config, h, minute(3))
+		for _, warns := range []bool{false, true} {
+			if time.Sleep(2 * time.Minute); m.hasLogged("waiting for a cell") != warns || m.hasLogged("watermark=1970") {
+				t.Errorf("it should warn: %v, and %s", warns, m.story())
+			}
+		}
 	})
 }

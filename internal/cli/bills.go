@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/big"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -100,7 +102,7 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 	case cmd.Unresolved:
 		err = l.printUnresolved(ctx)
 	case cmd.Explain:
-		err = l.printStays(ctx)
+		err = l.printStays(ctx, c.Err)
 	default:
 		err = l.printBills(ctx)
 	}
@@ -320,8 +322,8 @@ func (l *listing) printUnresolved(ctx context.Context) error {
 	return nil
 }
 
-func (l *listing) printStays(ctx context.Context) error {
-	stays, err := l.explain(ctx)
+func (l *listing) printStays(ctx context.Context, progress io.Writer) error {
+	stays, err := l.explain(ctx, progress)
 	if err != nil {
 		return err
 	}
@@ -341,17 +343,28 @@ func (l *listing) printStays(ctx context.Context) error {
 	return nil
 }
 
-// explain gives a running biller a little time to save the stays of a window that it has just closed.
-func (l *listing) explain(ctx context.Context) ([]billing.Stay, error) {
-	const patience, pause = 10 * time.Second, 100 * time.Millisecond
+// explain waits for a running biller to save the stays of the windows that it has closed. With a large state that takes minutes.
+func (l *listing) explain(ctx context.Context, progress io.Writer) ([]billing.Stay, error) {
+	const brief, longest, pause = 10 * time.Second, 10 * time.Minute, 100 * time.Millisecond
 	if l.From >= l.closedThrough() {
 		return nil, nil
 	}
 	options := billing.Options{Cells: len(l.pin.Cells), Window: l.pin.Window(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0)}
-	for began := time.Now(); ; clock.Sleep(ctx, pause) {
+	for began, told := time.Now(), false; ; clock.Sleep(ctx, pause+time.Since(began)/100) {
 		stays, err := l.db.Explain(ctx, options, l.Tenant, l.From, l.end)
-		if _, lags := errors.AsType[*billdb.LagError](err); !lags || time.Since(began) > patience {
+		lag, lags := errors.AsType[*billdb.LagError](err)
+		if !lags || time.Since(began) > longest {
 			return stays, err
+		}
+		if time.Since(began) <= brief {
+			continue
+		}
+		if runs, _ := vigil.AnyIsRunning(ctx, l.db); !runs { // a role that cannot tell gets the refusal
+			return nil, err
+		}
+		if !told {
+			told = true
+			fmt.Fprintf(progress, "plimsoll: the biller has saved stays only up to %v; waiting for its next save, which comes within minutes\n", lag.AsOf)
 		}
 	}
 }

@@ -26,6 +26,10 @@ func (s *Saved) closed() billing.Progress {
 // Follow takes in what another biller has committed since the Closer was loaded. The driver must have committed
 // nothing yet, and must call Follow before the Closer admits a part that it lacks, as Has says.
 func (c *Closer) Follow(now Saved) error {
+	if c.saved.Checkpoint == nil && c.first != nil && now.Checkpoint != nil && c.first.beganAs(now.Checkpoint) {
+		c.saved.Checkpoint = c.first // as if it had been loaded
+		c.book.Store().DisownSaves()
+	}
 	if loaded := c.saved.Checkpoint; loaded != nil && now.Checkpoint != nil && now.Checkpoint.File != loaded.File {
 		c.savedByOther = now.Checkpoint.AsOf
 	}
@@ -51,6 +55,14 @@ func (c *Closer) Follow(now Saved) error {
 	c.disputes = slices.DeleteFunc(c.disputes, func(u billing.Unresolved) bool { return c.recorded[u] })
 	return nil
 }
+
+// beganAs reports whether a first checkpoint and another biller's are both of books that have read the same cells from their very start.
+func (c *Checkpoint) beganAs(other *Checkpoint) bool {
+	return !c.Truncated && !other.Truncated && c.Since == other.Since && slices.Equal(c.Lives, other.Lives)
+}
+
+// HasFollowed reports whether Follow has found that another biller's checkpoint does for an Outcome's First.
+func (c *Closer) HasFollowed(first *Checkpoint) bool { return c.saved.Checkpoint == first }
 
 // MayAdopt reports whether another biller's checkpoint is of the very state that the Closer has, at the end of a window that it has admitted.
 func (c *Closer) MayAdopt(other *Checkpoint) bool {

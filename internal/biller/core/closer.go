@@ -19,6 +19,7 @@ const backdating = 7 * 24 * time.Hour
 type Closer struct {
 	Config
 	saved Saved
+	first *Checkpoint // that it has made, if the database had none
 	book  *billing.Book
 	early SavedEarly // with the parts that it has returned
 
@@ -169,7 +170,7 @@ func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
 	first, _, err := c.Checkpoint()
 	if err == nil {
 		clear(first.Tallies)
-		first.Unproven = nil
+		first.Unproven, c.first = nil, first
 	}
 	return first, err
 }

@@ -38,9 +38,19 @@ func (v *Vigil) renewWork(ctx context.Context) {
 
 // AnyIsWorking reports whether some biller of a database has lately said that it is.
 func AnyIsWorking(ctx context.Context, db *billdb.DB) (bool, error) {
+	return hasFresh(ctx, db, billdb.AtWork, 2*Silence)
+}
+
+// AnyIsRunning reports whether a database has a biller that runs.
+func AnyIsRunning(ctx context.Context, db *billdb.DB) (bool, error) {
+	return hasFresh(ctx, db, "", 2*patience)
+}
+
+// hasFresh reports whether an entry whose name has a suffix has been renewed within some time.
+func hasFresh(ctx context.Context, db *billdb.DB, suffix string, within time.Duration) (bool, error) {
 	entries, err := db.Roster().List(ctx)
 	return slices.ContainsFunc(entries, func(p billdb.Presence) bool {
-		return strings.HasSuffix(p.Name, billdb.AtWork) && p.Age.Abs() <= 2*Silence
+		return strings.HasSuffix(p.Name, suffix) && p.Age.Abs() <= within
 	}), err
 }
 

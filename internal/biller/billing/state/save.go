@@ -70,6 +70,9 @@ func (st *Store) Snapshot() (*Snapshot, error) {
 	return s, nil
 }
 
+// DisownSaves says that no checkpoint will name the Snapshots so far, so no merge may read them.
+func (st *Store) DisownSaves() { st.mayForget = false }
+
 // Write writes the file, with the Book's encoded totals, and returns its bytes. It may overlap with the Store's methods.
 func (s *Snapshot) Write(pool spread.Pool, pages history.Store, totals []byte) (int64, error) {
 	var written atomic.Int64
