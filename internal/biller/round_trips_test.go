@@ -72,3 +72,27 @@ func TestBug3025ACommitTakesFewRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+func TestBug3027OneTenantsLinesTakeFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	const windows = 200
+	h := script("a 0 claim lease=100000")
+	h.End, h.Journals[0].Level2From = minute(windows), 1
+	h.Journals[0].Events[0].Dimensions = []event.Label{{Name: "k", Text: "v"}}
+	_, dsn := billingtest.Postgres(t)
+	testkit.Check(t, billUntil(t.Context(), Config{DB: dsn}, cellsOf(h, 1), h.End))
+	var trips atomic.Int64
+	db, found := openDB(t, countRoundTrips(t, dsn, &trips)), 0
+	defer db.Close()
+	trips.Store(0)
+	lines, rows := db.LineReader(), db.TenantRows(t.Context(), h.Journals[0].Events[0].Tenant, event.Unset, event.Unset)
+	for row, err := range billdb.ReadAhead(t.Context(), lines, rows, func(r *billing.Row) *billing.Row { return r }) {
+		testkit.Check(t, err)
+		if readLines(t, lines, &row); len(row.Lines) == 1 && row.Lines[0].RunningUS.Cmp(row.RunningUS) == 0 {
+			found++
+		}
+	}
+	if found != windows || trips.Load() > windows/4 {
+		t.Errorf("the lines of %d windows took %d round trips", found, trips.Load())
+	}
+}

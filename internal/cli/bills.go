@@ -269,7 +269,7 @@ func (l *listing) printBills(ctx context.Context) error {
 			return err
 		}
 	}
-	for row, err := range l.db.RowsAfter(ctx, after, l.Tenant, l.From, l.end) {
+	for row, err := range withLines(ctx, l, l.db.RowsAfter(ctx, after, l.Tenant, l.From, l.end), func(r *billing.Row) *billing.Row { return r }) {
 		switch {
 		case err != nil || !l.isClosed(&row):
 		case row.Commit >= beyond:
@@ -298,7 +298,7 @@ func (l *listing) wants(tenant string) bool { return l.Tenant == "" || tenant ==
 
 func (l *listing) printAdjustments(ctx context.Context) error {
 	l.amountsHeader([]string{"window_start", "for_window_start", "tenant"}, nil)
-	for a, err := range l.db.Adjustments(ctx, l.Tenant, l.From, l.end) {
+	for a, err := range withLines(ctx, l, l.db.Adjustments(ctx, l.Tenant, l.From, l.end), func(a *billdb.Adjustment) *billing.Row { return &a.Row }) {
 		if err == nil && l.isClosed(&a.Row) {
 			err = l.writeAmounts(ctx, []any{a.Start, a.For, a.Tenant}, &a.Row, nil)
 		}

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -12,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -153,4 +157,23 @@ func TestAListingOfOpenWindowsIsWholeOrAnError(t *testing.T) {
 			t.Errorf("%s: status %d and %q", name, status, said)
 		}
 	}
+}
+
+// The saved stays are from before the closed window. The biller runs for a minute more, and does not save.
+func TestBug6064ExplainWaitsForASaveAsLongAsABillerRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, commit := hourlyDB(t)
+		commit(hourWith(0, "a"))
+		db := testkit.Must(billdb.Open(t.Context(), path))
+		defer db.Close()
+		running, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		biller, began := vigil.New(db, "1 "+strings.Repeat("A", 26), nil, slog.New(slog.DiscardHandler)), time.Now()
+		testkit.Check(t, biller.Look(running))
+		go biller.Run(running)
+		status, said := billsSays(t, path, "--explain --tenant a")
+		if waited := time.Since(began); status != 1 || waited.Truncate(10*time.Second) != time.Minute || !strings.Contains(said, "waiting for its next save") {
+			t.Errorf("after %v: status %d and %q", waited, status, said)
+		}
+	})
 }

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"iter"
 	"math/big"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
@@ -27,6 +29,14 @@ func (l *listing) ifSized(names ...string) []string {
 		return nil
 	}
 	return names
+}
+
+// withLines passes on rows or adjustments, and has the lines of one tenant's read ahead.
+func withLines[T any](ctx context.Context, l *listing, records iter.Seq2[T, error], rowOf func(*T) *billing.Row) iter.Seq2[T, error] {
+	if !l.Lines || l.Tenant == "" {
+		return records
+	}
+	return billdb.ReadAhead(ctx, l.lines, records, rowOf)
 }
 
 // writeAmounts prints a row or each of its lines, between two lists of fields.

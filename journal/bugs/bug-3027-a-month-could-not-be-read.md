@@ -6,6 +6,6 @@
 
 **Cause.** Each window's lines took a query of their own, and all that they shared a piece with was decoded.
 
-**Fix.** `bills --sum` and `/v1/usage` read a month in a few queries, and mostly from [subtotals](../1800-summing-a-month.md). A listing of each window's lines still makes a query for each.
+**Fix.** `bills --sum` and `/v1/usage` read a month in a few queries, and mostly from [subtotals](../1800-summing-a-month.md). `bills --tenant T --lines` fetches the first piece of 128 rows or adjustments in one query. Only a row with over 1,000 lines makes more.
 
-**Test.** `TestSumsEqualWhatWasWritten` checks the sums, and `BenchmarkMonth` times them.
+**Test.** `TestSumsEqualWhatWasWritten` checks the sums, and `BenchmarkMonth` times them. `TestBug3027OneTenantsLinesTakeFewRoundTrips` counts the listing's queries.

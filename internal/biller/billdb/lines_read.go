@@ -2,6 +2,7 @@ package billdb
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"iter"
 
@@ -16,6 +17,14 @@ type LineReader struct {
 	db     *DB
 	window event.Time
 	pieces map[pieceKey]*billtext.Piece
+	ahead  map[listedPiece]storedPiece // see ReadAhead
+}
+
+// listedPiece is a window, a commit and a piece's number, as selectListedPieces takes them.
+type listedPiece [3]int64
+
+func (k pieceKey) in(window event.Time) listedPiece {
+	return listedPiece{int64(window), k.commitNumber, k.number}
 }
 
 type pieceKey struct{ commitNumber, number int64 }
@@ -56,6 +65,47 @@ func (r *LineReader) Part(ctx context.Context, row *billing.Row, n int) ([]billi
 	return part.linesIn(p, new(billtext.LineParser))
 }
 
+// ReadAhead passes on one tenant's rows or adjustments. Those share no piece, so it has a reader fetch the first lines of many together.
+func ReadAhead[T any](ctx context.Context, r *LineReader, records iter.Seq2[T, error], rowOf func(*T) *billing.Row) iter.Seq2[T, error] {
+	const together = 128
+	return func(yield func(T, error) bool) {
+		next, stop := iter.Pull2(records)
+		defer stop()
+		batches(func() (some []T, err error) {
+			var keys []listedPiece
+			for len(some) < together {
+				record, err, more := next()
+				if err != nil {
+					return nil, err
+				} else if !more {
+					break
+				}
+				if some = append(some, record); rowOf(&record).Stored.Count > 0 {
+					keys = append(keys, RowPart{Row: rowOf(&record)}.pieceKey().in(rowOf(&record).Start))
+				}
+			}
+			return some, r.fetch(ctx, keys)
+		})(yield)
+	}
+}
+
+// fetch replaces the pieces that have been read ahead.
+func (r *LineReader) fetch(ctx context.Context, keys []listedPiece) error {
+	if r.ahead = map[listedPiece]storedPiece{}; len(keys) == 0 {
+		return nil
+	}
+	return r.db.readByIndexes(ctx, func(q querier) error {
+		_, err := all(ctx, q, r.db.selectListedPieces(r.db.format()), []any{jsonText(keys)}, func(rows *sql.Rows) (place int, err error) {
+			var p storedPiece
+			if err = rows.Scan(&place, &p.words, &p.lines); err == nil && p.lines != nil {
+				r.ahead[keys[place]] = p
+			}
+			return place, err
+		})
+		return err
+	})
+}
+
 // piece returns an empty one if the database has none.
 func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) (*billtext.Piece, error) {
 	if r.pieces == nil || r.window != row.Start {
@@ -63,6 +113,9 @@ func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) 
 	}
 	if p := r.pieces[key]; p != nil {
 		return p, nil
+	}
+	if stored, found := r.ahead[key.in(row.Start)]; found {
+		return billtext.ParsePiece(stored.words, stored.lines)
 	}
 	query, bounds := piecesAround(key.number, len(r.pieces) > 0 && row.Stored.Count < LinesPerPart)
 	found, err := readAll(ctx, r.db, query, append([]any{int64(row.Start), row.Commit}, bounds...), scanPiece)

@@ -195,9 +195,9 @@ func (a *adding) addLines(ctx context.Context, q querier) error {
 	if len(a.wanted) == 0 {
 		return nil
 	}
-	keys := make([][3]int64, len(a.wanted))
+	keys := make([]listedPiece, len(a.wanted))
 	for i, w := range a.wanted {
-		keys[i] = [3]int64{int64(w.start), w.commitNumber, w.number}
+		keys[i] = w.in(w.start)
 	}
 	_, err := all(ctx, q, a.db.selectListedPieces(a.db.format()), []any{jsonText(keys)}, func(rows *sql.Rows) (struct{}, error) {
 		var place int
