@@ -3,6 +3,7 @@
 package sqlitefile
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -76,8 +77,14 @@ func (f *File) BeginWriting(ctx context.Context) error {
 	return f.settleLog(ctx)
 }
 
-// Beside returns a path next to the log, with another ending in place of "wal". It needs BeginWriting.
-func (f *File) Beside(ending string) string { return strings.TrimSuffix(f.log, "wal") + ending }
+// Beside returns a path next to the log, with another ending in place of "wal".
+func (f *File) Beside(ending string) string {
+	if f.log == "" {
+		target, _ := filepath.EvalSymlinks(f.Path) // the caller finds nothing beside a file that has gone
+		return cmp.Or(target, f.Path) + "-" + ending
+	}
+	return strings.TrimSuffix(f.log, "wal") + ending
+}
 
 // Close closes the pool too.
 func (f *File) Close() (err error) {
