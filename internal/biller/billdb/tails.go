@@ -28,7 +28,10 @@ func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest e
 		some := &table{name: "tails"}
 		store := func() error {
 			defer func() { some.rows = nil }()
-			return cmp.Or(db.insert(ctx, tx, some), tx.flush(ctx))
+			if err := db.insert(ctx, tx, some); err != nil {
+				return err
+			}
+			return tx.flush(ctx)
 		}
 		for page, err := range pages {
 			if err == nil && len(some.rows) == together {
