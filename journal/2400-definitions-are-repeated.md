@@ -32,6 +32,8 @@ Three runs of each, alternately, with light hosts on three cores of a shared mac
 
 A run of 40 s pays for a generation's definitions three times as often as a long one, so the first row overstates the cost. Ordinary blocks took 91 and 77 bytes in such runs. A return is in ordinary blocks, and is unchanged. Nothing was run on separate machines.
 
+If every event has a new sandbox and a generation goes on, each name is in the log twice, where an ordinary block has it once.
+
 In a small cell a definition is repeated several times, until the log has grown by 4 KiB. That at most triples entries of 200 bytes, by arithmetic.
 
 ## What was left

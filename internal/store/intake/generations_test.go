@@ -195,3 +195,21 @@ func TestBug6000ARegistrationThatIsNotYetAppliedPinsItsLookback(t *testing.T) {
 		t.Errorf("a reader at entry %d needs entry %d, and pins the entries from %d", at.Index, defined, first)
 	}
 }
+
+func TestBug6001ALookbackReachesOnlyToGenerationsThatCanGoOn(t *testing.T) {
+	r, n := numberingRig(t)
+	r.run(10 * time.Second)
+	before := r.index
+	n.Begin()
+	for range 2 {
+		n.land(n.next())
+		r.settle()
+	}
+	if n.wantLanded(3); r.lookback() == 0 || r.index-r.lookback() <= before {
+		t.Errorf("a generation began after entry %d, and entry %d looks back by %d", before, r.index, r.lookback())
+	}
+	n.retire()
+	if r.run(2 * time.Second); r.lookback() != 0 {
+		t.Errorf("the host has left, and the lookback is %d", r.lookback())
+	}
+}

@@ -20,18 +20,21 @@ type generations struct {
 	beginnings []beginning // in order
 	ended      int         // how many earlier beginnings have been removed
 	beginsNow  bool        // one begins in the entry that has yet to be closed
+	openNow    int         // as beginning.open, for that entry
 	spacing    spacing
 }
 
 type beginning struct {
 	index uint64
 	clock event.Time
+	open  int // how many of its generations are still their producers' last, in the minimum
 }
 
 // numbering is the generation of a producer's last numbered block.
 type numbering struct {
 	state     generation.State
-	beginning int // its place among all of the ledger's, with those that have ended
+	beginning int  // its place among all of the ledger's, with those that have ended
+	counted   bool // in that beginning's open
 	exposed   exposed
 }
 
@@ -48,9 +51,9 @@ func (l *Ledger) Lookbacks() func(index uint64) uint64 {
 	return (&Ledger{marks: slices.Clone(l.marks)}).DefinedFrom
 }
 
-// EndGenerations ends those that began before a time by the cell clock. Only a leader calls it, and before an entry's first step.
+// EndGenerations ends those that began before a time by the cell clock, and the oldest that no producer can go on with. Only a leader calls it, and before an entry's first step.
 func (l *Ledger) EndGenerations(before event.Time) {
-	l.generations.endWhile(func(b beginning) bool { return b.clock < before })
+	l.generations.endWhile(func(b beginning) bool { return b.clock < before || b.open == 0 })
 }
 
 func (g *generations) endWhile(ends func(beginning) bool) {
@@ -74,7 +77,9 @@ func (g *generations) follow(p *Producer, b *entry.Landing) {
 		return
 	}
 	if n.state.Follow(&h); generation.Begins(b.Block) {
-		n.beginning, n.exposed, g.beginsNow = g.ended+len(g.beginnings), exposed{}, true
+		g.abandon(n)
+		n.beginning, n.counted, n.exposed = g.ended+len(g.beginnings), true, exposed{}
+		g.beginsNow, g.openNow = true, g.openNow+1
 	}
 	if n.state.Bytes == 0 { // the generation began before this replica's checkpoint
 		n.exposed = exposed{}
@@ -83,10 +88,22 @@ func (g *generations) follow(p *Producer, b *entry.Landing) {
 	n.exposed.follow(h.Definitions(), &g.spacing)
 }
 
+// abandon says that a producer has begun another generation, or has left.
+func (g *generations) abandon(n *numbering) {
+	switch at := n.beginning - g.ended; {
+	case !n.counted || at < 0:
+	case at == len(g.beginnings):
+		g.openNow--
+	default:
+		g.beginnings[at].open--
+	}
+	n.counted = false
+}
+
 // close ends an entry, and returns its Lookback.
 func (g *generations) close(index uint64, clock event.Time) (lookback uint64) {
 	if g.spacing.close(); g.beginsNow {
-		g.beginnings, g.beginsNow = append(g.beginnings, beginning{index, clock}), false
+		g.beginnings, g.beginsNow, g.openNow = append(g.beginnings, beginning{index, clock, g.openNow}), false, 0
 	}
 	if len(g.beginnings) == 0 {
 		return 0

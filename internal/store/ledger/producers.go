@@ -179,6 +179,7 @@ func (l *Ledger) enrol(id event.Producer, n *wire.Notice) error {
 
 func (l *Ledger) leave(p *Producer) {
 	l.leaveMinimum(p)
+	l.generations.abandon(&p.numbering)
 	at, _ := l.place(p.Producer)
 	l.hosts[p.Host] = slices.Delete(l.hosts[p.Host], at, at+1)
 	if len(l.hosts[p.Host]) == 0 {

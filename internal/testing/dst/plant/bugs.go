@@ -71,6 +71,7 @@ var bugs = []bug{
 	{"numbers: a definition's two copies are neighbours", "store/ledger/repeats.go", "x.olderIn < s.far", "x.olderIn < s.now()"},
 	{"numbers: a reader ignores repeated definitions", "format/entry/tables.go", "len(l.Repeated) > 0", "false"},
 	{"recaps: a naming is due none", "store/ledger/names.go", "p.recapping.name(len(tail), l.generations.spacing.now())", ""},
+	{"numbers: an abandoned generation keeps the lookback", "store/ledger/generations.go", "b.open == 0", "false"},
 	// A full store.
 	{"room: an adoption lands ahead of a return that cannot follow it", "store/intake/horizon.go", " && !c.wouldOverfill(s)", ""},
 	{"room: nothing is set aside for a burst", "store/intake/horizon.go", "c.burstBytes()+ahead", "ahead"},
@@ -488,6 +489,7 @@ var byHand = map[string]test{
 	"lookback: the archive drops it":                          {"archive", "TestTheArchiveKeepsTheDefinitionsThatARestoredCellNeeds"},
 	"numbers: a reader ignores repeated definitions":          {"store/intake", "TestP1ADamagedSectorMakesNoIntactBlockUnreadable"},
 	"recaps: a naming is due none":                            {"store/intake", "TestBug200EventsOutliveUnappliedDamageBeforeAnElectionOrWithManyRuns"},
+	"numbers: an abandoned generation keeps the lookback":     {"store/intake", "TestBug6001ALookbackReachesOnlyToGenerationsThatCanGoOn"},
 	"lookback: a backlog does not end it":                     {"store/intake", "TestBug3821ALookbackCannotFillTheStore"},
 
 	"due: a transcript forgets the cutoff":         {"biller", "TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript"},
