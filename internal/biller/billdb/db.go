@@ -29,7 +29,6 @@ type dialect struct {
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
 	beginRead    string // only a biller runs it
 	beginWrite   string
-	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
 	numbered     bool // whether parameters are $1, $2, … rather than ?
 	rowsPerQuery int
@@ -54,20 +53,11 @@ var (
 		// A server that is set to acknowledge commits early must not lose a closed window.
 		beginWrite: endIfFrozen + `,
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,
-		// None of the server's timeouts covers a statement that has been sent in part.
-		breakLock: `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-			WHERE datname = current_database() AND wait_event = 'ClientRead' AND query_start < now() - make_interval(secs => $1)
-			AND pid IN (` + writingSessions + `)
-			AND state = 'active'`,
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,
 	}
 )
-
-// endIfFrozen has PostgreSQL end the transaction of a biller that freezes inside it. A write would keep its locks from a standby.
-// A read would keep them from an upgrade, and keep every row that is deleted meanwhile from being vacuumed.
-const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '30s', true)"
 
 // checkVersion refuses tables that this release cannot use. A writer upgrades those of earlier formats, and
 // a reader takes them as they are.

@@ -92,7 +92,7 @@ func (d *Drafter) Set(ctx context.Context, drafts []Draft) (written int64, err e
 		return 0, nil
 	}
 	d.stored = nil
-	err = d.lead.db.contend(ctx, func(tx *transaction) error {
+	err = d.lead.db.transact(ctx, nil, func(tx *transaction) error {
 		if _, err := tx.ExecContext(ctx, "DELETE FROM drafts WHERE window_start < $1 OR window_start > $2", int64(first), int64(last)); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 // NoteDrops adds some of a cell's drops, and forgets all that only closed windows have.
 func (db *DB) NoteDrops(ctx context.Context, name string, drops []cell.Drop, closedThrough event.Time) error {
 	const update = "content = $4, ends = $5 WHERE cell = $1 AND host = $2 AND epoch = $3"
-	return db.contend(ctx, func(tx *transaction) error {
+	return db.transact(ctx, nil, func(tx *transaction) error {
 		if _, err := lockPin(ctx, tx); err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ type LostHosts []LostHost
 // NoteLostHosts adds or replaces some.
 func (db *DB) NoteLostHosts(ctx context.Context, hosts LostHosts) error {
 	const update = "loss = $4, returned_at = $5 WHERE cell = $1 AND host = $2 AND epoch = $3"
-	return db.contend(ctx, func(tx *transaction) error {
+	return db.transact(ctx, nil, func(tx *transaction) error {
 		if _, err := lockPin(ctx, tx); err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
@@ -22,16 +21,14 @@ type DB struct {
 	file   *sqlitefile.File // nil for PostgreSQL
 	server dbconn.Postgres  // zero for SQLite
 	// released says that it has format 2, which can only be read.
-	released    bool
-	earlier     int    // the format that a reader found, if it is not the present one
-	place       string // see Created
-	created     bool
-	writes      bool
-	current     bool                   // it must not be a standby, which may lag
-	follows     bool                   // see OpenFollowing
-	listed      atomic.Pointer[Closed] // see BeginListing
-	timedOut    atomic.Bool            // whether contend last did
-	frozenAfter time.Duration          // for tests; see contend
+	released bool
+	earlier  int    // the format that a reader found, if it is not the present one
+	place    string // see Created
+	created  bool
+	writes   bool
+	current  bool                   // it must not be a standby, which may lag
+	follows  bool                   // see OpenFollowing
+	listed   atomic.Pointer[Closed] // see BeginListing
 	// turn has SQLite's writers take turns in order. The file's own lock would let a busy one keep out the others.
 	turn chan struct{}
 }

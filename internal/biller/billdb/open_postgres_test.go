@@ -4,10 +4,13 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,7 +76,6 @@ func TestAStandbyEndsABillerThatFrozeInTheMiddleOfItsRows(t *testing.T) {
 func testFrozenInItsRows(t *testing.T, write func(context.Context, *Session) error) {
 	_, url := billingtest.Postgres(t)
 	frozen, standby := openNew(t, url), openNew(t, url)
-	standby.frozenAfter = 200 * time.Millisecond
 	session := load(t, standby)
 	copying, thaw, failed := make(chan struct{}), make(chan struct{}), make(chan error)
 	go func() {
@@ -97,11 +99,59 @@ func testFrozenInItsRows(t *testing.T, write func(context.Context, *Session) err
 		defer cancel()
 		return write(ctx, session)
 	}
-	first, second := try(time.Second), try(20*time.Second)
+	first := try(time.Second)
+	looking, stop := context.WithCancel(t.Context())
+	var looker sync.WaitGroup
+	looker.Go(func() { standby.EndStopped(looking, 200*time.Millisecond, slog.New(slog.DiscardHandler)) })
+	testkit.Eventually(t, "the frozen biller's session to end", func() bool { return copiedBytes(t, standby) < 0 })
+	stop()
+	looker.Wait()
+	second := try(20 * time.Second)
 	close(thaw)
 	if thawed := <-failed; first == nil || second != nil || thawed == nil {
 		t.Fatalf("the standby's tries gave %v and %v, and the frozen biller's %v", first, second, thawed)
 	}
+}
+
+// copiedBytes returns how far the one COPY has come, or -1 if there is none.
+func copiedBytes(t *testing.T, db *DB) (bytes int64) {
+	testkit.Check(t, db.sql.QueryRowContext(t.Context(), "SELECT coalesce(max(bytes_processed), -1) FROM pg_stat_progress_copy").Scan(&bytes))
+	return bytes
+}
+
+// Such a statement keeps no biller waiting, but its snapshot keeps every deleted page on the server's disk.
+func TestBug5901ACopyIsEndedOnceItStopsAndNotWhileItIsSlow(t *testing.T) {
+	t.Parallel()
+	admin, url := billingtest.Postgres(t)
+	db, failed := openNew(t, url), make(chan error)
+	from, to := io.Pipe()
+	go func() {
+		_, err := admin.PgConn().CopyFrom(t.Context(), from, "COPY passing_pages (bin, file, last, data) FROM STDIN")
+		failed <- err
+	}()
+	var seen []string
+	for row, sent := 0, 0; row < 3; row++ {
+		sent += testkit.Must(fmt.Fprintf(to, "0\t1\t%d\tpage\n", row))
+		testkit.Eventually(t, "the server to wait for more", func() bool {
+			return copiedBytes(t, db) == int64(sent) && len(waitingStatements(t, db)) == 1
+		})
+		waiting, ended, err := db.endUnmoved(t.Context(), seen)
+		if seen = waiting; err != nil || ended > 0 {
+			t.Fatalf("%d slow statements were ended: %v", ended, err)
+		}
+	}
+	if _, ended, err := db.endUnmoved(t.Context(), seen); err != nil || ended != 1 {
+		t.Errorf("%d stopped statements were ended: %v", ended, err)
+	}
+	if testkit.Check(t, to.Close()); <-failed == nil {
+		t.Error("the statement was committed")
+	}
+}
+
+func waitingStatements(t *testing.T, db *DB) []string {
+	waiting, _, err := db.endUnmoved(t.Context(), nil)
+	testkit.Check(t, err)
+	return waiting
 }
 
 func TestNamesAreSentAsUTF8WhateverTheRoleSays(t *testing.T) {

@@ -82,7 +82,7 @@ func lockPin(ctx context.Context, tx *transaction) (pin Pin, err error) {
 
 // amendPin makes a change that leaves the cells alone, and so overtakes no Session.
 func (db *DB) amendPin(ctx context.Context, change func(*Pin)) error {
-	return db.contend(ctx, func(tx *transaction) error {
+	return db.transact(ctx, nil, func(tx *transaction) error {
 		pin, err := lockPin(ctx, tx)
 		if err != nil || len(pin.Cells) == 0 {
 			return err
@@ -152,7 +152,7 @@ var errMoved = errors.New("the database has moved on")
 // repin changes the pin, if its cells are still those of was, and reports whether it did. It overtakes
 // every Session, and so needs none: a biller that commits all the time cannot keep it out.
 func (db *DB) repin(ctx context.Context, was Pin, change func(*transaction, *Pin, Reach, []*core.Checkpoint) error) (bool, error) {
-	err := db.contend(ctx, func(tx *transaction) error {
+	err := db.transact(ctx, nil, func(tx *transaction) error {
 		if _, err := tx.ExecContext(ctx, rebase+", commit_number = commit_number + 1, writer = $1", newWriter()); err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package billdb
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -200,29 +199,12 @@ func (s *Session) nextCommit() int64 { return max(s.commitNumber+1, s.least) }
 // errSwap says that a transaction has not found the database as its Session left it.
 var errSwap = errors.New("the database has changed under this biller")
 
-// contend is transact for work that changes the head or the drafts, which a frozen biller may have locked.
-func (db *DB) contend(ctx context.Context, work func(*transaction) error) error {
-	return db.pastFrozen(ctx, func() error { return db.transact(ctx, nil, work) })
-}
-
-// pastFrozen makes a request that may wait for a frozen biller's lock. If the last such request timed out, it first ends that biller's session.
-func (db *DB) pastFrozen(ctx context.Context, request func() error) error {
-	if db.timedOut.Swap(false) && db.breakLock != "" {
-		_, _ = db.sql.ExecContext(ctx, db.breakLock, cmp.Or(db.frozenAfter, 30*time.Second).Seconds()) // if it is not allowed, the work can only wait
-	}
-	err := request()
-	if err != nil && ctx.Err() != nil {
-		db.timedOut.Store(true)
-	}
-	return err
-}
-
 // commit does work in a transaction that replaces the head, unless someone else has.
 func (s *Session) commit(ctx context.Context, next head, work func(*transaction) error) error {
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
 		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8) RETURNING id`
 	next.commitNumber, next.writer = max(next.commitNumber, s.nextCommit()), s.name
-	err := s.db.contend(ctx, func(tx *transaction) error {
+	err := s.db.transact(ctx, nil, func(tx *transaction) error {
 		err := tx.require(ctx, 1, errSwap, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))
 		if err == nil {

@@ -115,13 +115,11 @@ func (s *staging) write(ctx context.Context) error {
 	if s.isEmpty() {
 		return nil
 	}
-	return s.db.pastFrozen(ctx, func() error {
-		group, ctx := errgroup.WithContext(ctx)
-		for range min(1+s.lines/linesPerSession, stageSessions, s.leastSheets) {
-			group.Go(func() error { return s.copySheets(ctx) })
-		}
-		return group.Wait()
-	})
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(1+s.lines/linesPerSession, stageSessions, s.leastSheets) {
+		group.Go(func() error { return s.copySheets(ctx) })
+	}
+	return group.Wait()
 }
 
 // copySheets makes one round trip. The server stores the first pages while the later ones are encoded.

@@ -3,7 +3,6 @@ package billdb
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 )
@@ -66,23 +65,4 @@ func (db *DB) checkWhole(ctx context.Context, q querier, files []int64) error {
 		return err
 	}
 	return fmt.Errorf("%w: it has deleted history that this one was using", ErrOvertaken)
-}
-
-// writingSessions is a query for PostgreSQL's sessions that may have locked a row which another biller needs. Every
-// transaction that does so changes the head first, or else only the drafts, or only pages of either kind.
-const writingSessions = `SELECT pid FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
-	AND relation IN (to_regclass('biller'), to_regclass('drafts'), to_regclass('pages'), to_regclass('passing_pages'), to_regclass('bill_pages'))`
-
-// EndFrozenCommit ends any biller's transaction that blocks another, and has waited for its own client for longer than
-// some time. PostgreSQL allows that between billers of one role. In SQLite only the process's death frees the lock.
-func (db *DB) EndFrozenCommit(ctx context.Context, waited time.Duration) error {
-	const end = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-		WHERE datname = current_database() AND wait_event_type = 'Client' AND state_change < now() - make_interval(secs => $1)
-		AND pid IN (` + writingSessions + `)
-		AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted)`
-	if db.dialect != postgres {
-		return nil
-	}
-	_, err := db.sql.ExecContext(ctx, end, waited.Seconds())
-	return err
 }

@@ -88,7 +88,7 @@ func (s *Streams) Put(ctx context.Context, stream int, pages []history.Page, pro
 		stored, err = s.hasAdvanced(ctx, stream, sent)
 	}
 	if err == nil && !stored {
-		err = s.db.contend(ctx, func(tx *transaction) error {
+		err = s.db.transact(ctx, nil, func(tx *transaction) error {
 			lasting, passing := s.sort(stream, pages)
 			if len(passing.rows) > 0 {
 				if err := tx.send(ctx, flushPromptly); err != nil {

@@ -16,7 +16,7 @@ import (
 // PutTail replaces a cell's tail, unless the stored one reaches as far. Once the cell is lost, every biller must read
 // the same, so it then changes nothing.
 func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest event.Time, pages iter.Seq2[[]byte, error]) error {
-	err := db.contend(ctx, func(tx *transaction) error {
+	err := db.transact(ctx, nil, func(tx *transaction) error {
 		if err := tx.deleteFrom(ctx, "tails", "slot = $1 AND (life <> $2 OR reach < $3)", int64(slot), int64(reach.Life), int64(reach.Index)); err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (db *DB) SweepTails(ctx context.Context) error {
 	if err := db.sql.QueryRowContext(ctx, "SELECT count(*) > 0 FROM tails WHERE "+passed).Scan(&found); err != nil || !found {
 		return err
 	}
-	return db.contend(ctx, func(tx *transaction) error {
+	return db.transact(ctx, nil, func(tx *transaction) error {
 		err := tx.deleteFrom(ctx, "tails", passed)
 		if err == nil {
 			_, err = lockPin(ctx, tx)
