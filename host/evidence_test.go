@@ -498,6 +498,41 @@ func TestBug6102AYesToANewRunChargesNoAbsenceOfTheDeadOne(t *testing.T) {
 	}
 }
 
+// A sandbox has died unseen, and the tracker has assumed its end. The daemon then gives one more change of the past.
+func TestBug5924AChangeOfThePastLeavesAnAssumedEndStanding(t *testing.T) {
+	for _, name := range []string{"the start again", "the pause again", "a late resize", "a late resize before the pause"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			next := func(step Step) Change {
+				s.pass(time.Second)
+				return s.named(step, 1)
+			}
+			start, early := s.confirm(next(Start)), next(Resize)
+			pause, wake := s.confirm(next(Hibernate)), s.confirm(next(Wake))
+			late := next(Resize)
+			s.pass(2 * time.Second)
+			s.idle(time.Minute)
+			history, given := []Change{start, pause, wake}, late
+			switch name {
+			case "the start again":
+				history, given = []Change{wake}, start
+			case "the pause again":
+				history, given = []Change{start, wake}, pause
+			case "a late resize before the pause":
+				given = early
+			}
+			testkit.Check(t, s.restart(tracker.Config{}, false, history...))
+			toLastRenew := billOf(s.events(start.Name))
+			s.advance(time.Second)
+			s.confirm(given)
+			s.wantBill(toLastRenew)
+			s.advance(time.Second)
+			s.confirm(s.named(End, 0))
+			s.wantBill(toLastRenew)
+		})
+	}
+}
+
 // The daemon rightly leaves a dead sandbox unnamed, and then records a new run of that name which began just before.
 func TestBug5800ALateRunAfterAnAssumedEndIsChargedUpToItsEnd(t *testing.T) {
 	for _, startIsSaved := range []bool{true, false} {

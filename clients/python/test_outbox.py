@@ -180,6 +180,18 @@ class OutboxTest(unittest.TestCase):
         self.assertFalse(is_unnamed(("start", 9), ("end", 20)))
         self.assertFalse(is_unnamed(("resize", 12), ("end", 20)))
 
+    def test_bug_5925_a_change_of_the_past_does_not_say_that_an_unnamed_sandbox_runs(self) -> None:
+        for named in "", "1":
+            start = Change(NAMES[0], "start", EPOCH, Size(1), id=named)
+            for given in start, Change(NAMES[0], "resize", EPOCH + timedelta(seconds=1), Size(2)):
+                now = EPOCH + timedelta(seconds=10)
+                outbox = Outbox(1, [start], [], 0, now)
+                outbox.started([])
+                entry = outbox.record(given, 0, now)
+                self.assertEqual((outbox.may_run(NAMES[0]), outbox.running()), (False, []))
+                outbox.settle([entry], [], 0)
+                self.assertEqual((outbox.may_run(NAMES[0]), outbox.running()), (False, []))
+
     def test_bug_5321_uptimes_say_whether_a_stop_follows_the_list(self) -> None:
         for elapsed_ns, second in (9, 1), (11, -1):
             outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH - timedelta(seconds=9), Size(1))], [], 0, EPOCH, Uptime("b", 10))

@@ -33,6 +33,9 @@ class Entry:
         self.outdated = False  # the agent has said that it is an old change, given again
         self.refusal: Error | None = None
 
+    def repeats(self, other: "Entry") -> bool:
+        return (self.id, self.at, self.json["step"]) == (other.id, other.at, other.json["step"])
+
 
 @dataclass
 class Round:
@@ -127,7 +130,8 @@ class Outbox:
         # In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
         latest = sandbox.latest or _Latest(self._began)
         clock_stepped_back = time < latest.at
-        entry.in_history = latest.is_followed_by(entry) or clock_stepped_back
+        repeats = sandbox.unnamed and any(entry.repeats(kept) for kept in sandbox.kept)
+        entry.in_history = not repeats and (latest.is_followed_by(entry) or clock_stepped_back)
         follows_list = self._follows_list(change, entry)
         if entry.stops:
             entry.unnamed = sandbox.unnamed and follows_list
@@ -226,7 +230,7 @@ class Outbox:
     def may_run(self, name: Name) -> bool:
         """Whether the daemon has said that the sandbox runs, in its list or by a change since."""
         sandbox = self._sandboxes.get(name)
-        return sandbox is not None and (sandbox.runs or sandbox.queued > 0)
+        return sandbox is not None and (sandbox.runs or sandbox.queued > 0 and not sandbox.unnamed)
 
     def started(self, stopped: Iterable[Name]) -> None:
         """Takes the agent's reply to the history. Every sandbox is then due, unless the daemon's list is about to renew it."""
@@ -282,7 +286,7 @@ def _keep(sandbox: _Sandbox, entry: Entry, is_stopped: bool) -> None:
     sandbox.kept += [*sandbox.passed, entry] if entry.takes or entry.stops else [entry]
     sandbox.passed = []
     if not entry.stops or entry.in_history or is_stopped:  # or else it is a late stop of an earlier run
-        sandbox.runs = not entry.stops
+        sandbox.runs = not entry.stops and not sandbox.unnamed
     if not sandbox.latest:
         sandbox.advance_to(entry)
 

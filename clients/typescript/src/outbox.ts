@@ -47,6 +47,10 @@ export class Entry {
   get onlyMeters(): boolean {
     return this.change.step === "meter";
   }
+
+  repeats({ at, change }: Entry): boolean {
+    return this.at === at && this.change.step === change.step && this.change.id === change.id;
+  }
 }
 
 /** The answers of alive for the sandboxes that were due together. */
@@ -98,7 +102,7 @@ class Sandbox {
     this.kept.push(entry);
     this.passed = [];
     const ofAnEarlierRun = stops(entry.change) && !wasInOrder && !isStopped;
-    if (!ofAnEarlierRun) this.runs = !stops(entry.change);
+    if (!ofAnEarlierRun) this.runs = !stops(entry.change) && !this.unnamed;
     if (!this.latest) this.advanceTo(entry);
   }
 }
@@ -164,7 +168,8 @@ export class Outbox {
     // In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
     const latest = sandbox.latest ?? { at: this.#began, ids: new Set() };
     const clockSteppedBack = time < latest.at;
-    entry.inHistory = follows(entry, latest) || clockSteppedBack;
+    const repeats = sandbox.unnamed && sandbox.kept.some((kept) => entry.repeats(kept));
+    entry.inHistory = !repeats && (follows(entry, latest) || clockSteppedBack);
     const mayHaveRacedList = takes(change) && entry.inHistory;
     if (stops(change)) entry.unnamed = sandbox.unnamed && this.#followsList(entry);
     else if (mayHaveRacedList || this.#followsList(entry)) sandbox.unnamed = false;
@@ -286,7 +291,7 @@ export class Outbox {
   /** Reports whether the daemon has said that the sandbox runs, in its list or by a change since. */
   mayRun(key: Key): boolean {
     const sandbox = this.#sandboxes.get(key);
-    return sandbox !== undefined && (sandbox.runs || sandbox.queued > 0);
+    return sandbox !== undefined && (sandbox.runs || (sandbox.queued > 0 && !sandbox.unnamed));
   }
 
   /** Takes the agent's reply to the history. Every sandbox is then due, unless the daemon's list is about to renew it. */

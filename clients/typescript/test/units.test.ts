@@ -360,6 +360,20 @@ test("bug 5321: a stop is unnamed only if nothing has shown a run since the list
   for (const shown of [{ history: false }, { named: true }, { alive: true }]) assert.equal(isUnnamed(20n, shown), false);
 });
 
+test("bug 5925: a change of the past does not say that an unnamed sandbox runs", () => {
+  for (const id of ["", "1"]) {
+    const start = { ...changeAt("sb", "start", 1n), id };
+    for (const given of [start, changeAt("sb", "resize", 2n)]) {
+      const outbox = new Outbox(1, [start], [], 0, 10n);
+      outbox.started([]);
+      const entry = outbox.record(given, 0, 10n);
+      assert.deepEqual([outbox.mayRun(entry.key), outbox.running()], [false, []]);
+      outbox.settle([entry], [], 0);
+      assert.deepEqual([outbox.mayRun(entry.key), outbox.running()], [false, []]);
+    }
+  }
+});
+
 test("bug 5321: uptimes say whether a stop follows the list", () => {
   const isUnnamed = (elapsed_ns: bigint, at: bigint) => {
     const outbox = new Outbox(1, [changeAt("sb", "start", 2n)], [], 0, 10n, { boot_id: "b", elapsed_ns: 10n });

@@ -84,7 +84,7 @@ func (c *Core) clearsUp(s *sandbox, p *Pending, unnamed bool) bool {
 	case p.history || c.clockWasWrong && !p.prompt || p.event.Time <= c.lastAssumed.Time:
 		return false
 	case len(s.changes) > 0:
-		return s.missing && s.unnamed
+		return s.isLeftOut()
 	}
 	l := c.listed[s.name()]
 	return l != nil && l.assumed && !c.cfg.Resumed

@@ -34,7 +34,7 @@ const (
 type statement struct {
 	sandbox *sandbox
 	terms   *sharedTerms // of a renew
-	at      event.Time   // a renew with no time is dated as far back as the journal allows
+	at      event.Time   // with no time, a renew is dated as far back as the journal allows, and an assumed reap must still hold when it is sent
 	hints   *event.Hints
 	after   uint32 // it waits until this many changes have left the queue, since any of them may be taken back
 	tag     tag    // of a heard note's change, or of the change that a renew or doubt rests on
@@ -236,7 +236,7 @@ func (c *Core) statementBatch(from *queue[*statement]) *Batch {
 			break
 		}
 		b.count++
-		if s.sending = true; s.dropped || c.isOverruled(s) {
+		if s.sending = true; s.dropped || c.isOverruled(s) || s.kind == assumedReap && s.at == event.Unset && !s.sandbox.isLeftOut() {
 			continue
 		}
 		if s.kind == heardNote {

@@ -28,6 +28,7 @@ type Pending struct {
 	stepped       bool          // the wall clock stepped, or the tracker began, between the change and when it was given
 	inTime        bool          // when it was given, it was not past the journal's horizon
 	late          bool          // renews may have overtaken it, so it needs a heard note
+	overtakenBy   []tag         // the later changes that were given first, which need heard notes too if it counts
 	tried         bool          // an append that failed may have saved it
 	savedBefore   journal.Saved // if so, the last event that was confirmed before that append
 	waitedThrough []*knownBreak // the breaks that came while it was its sandbox's last queued change
@@ -94,7 +95,7 @@ func (c *Core) record(change *Change, undoneLater bool) *Pending {
 			p.step.Stops() && s.onlyResizedAfter(p.event.Time, tagOf(p.id))
 		c.enqueue(p)
 		for _, later := range from[1:] {
-			c.sayHeard(s, later.tag)
+			p.overtakenBy = append(p.overtakenBy, later.tag)
 		}
 		if p.step.Takes() {
 			c.recallStrays(s, p)
@@ -277,7 +278,7 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 	c.add(s, k, p.own)
 	c.given++
 	p.sandbox, s.changed, s.waiting = s, c.given, nil
-	if p.step.Takes() {
+	if p.step.Takes() && (!s.isLeftOut() || s.last().tag == k.tag) { // the daemon's list was about the last run
 		s.missing, s.found, s.proven = false, event.Unset, false
 		s.denied = s.denied && !p.history
 		p.followsNo = s.denied

@@ -69,6 +69,9 @@ func (s *sandbox) name() Name {
 // wasMissing reports whether the daemon has said no since the last take, and gave no yes between that no and a time.
 func (s *sandbox) wasMissing(at event.Time) bool { return s.denied || at <= s.found }
 
+// isLeftOut reports whether the daemon left the sandbox out of the running ones, and nothing has overruled that.
+func (s *sandbox) isLeftOut() bool { return s.missing && s.unnamed }
+
 // find returns the index in changes of the change with a tag, or -1.
 func (s *sandbox) find(t tag) int {
 	return slices.IndexFunc(s.changes, func(k known) bool { return k.tag == t })

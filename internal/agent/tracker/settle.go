@@ -219,6 +219,11 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 		return
 	}
 	c.signFor(p, s, p.unsigned)
+	for _, later := range p.overtakenBy {
+		if s.find(later) >= 0 {
+			c.sayHeard(s, later)
+		}
+	}
 	if needsHeard {
 		c.sayHeard(s, tagOf(p.id))
 	}
@@ -237,6 +242,9 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 			s.missing, s.denied = false, false
 			c.afterChange(s, true)
 		}
+	}
+	if c.started && p.late && s.runs && s.isLeftOut() { // a heard note has overruled the assumed end, and shows no run since
+		c.say(s, assumedReap, Moment{})
 	}
 	if p.revived != nil {
 		c.takeUpRevived(s, p.revived)
