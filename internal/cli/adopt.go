@@ -3,13 +3,16 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -67,9 +70,15 @@ func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status
 	defer giveUp(nil)
 	go func() {
 		// The shipper would try for ever, as an agent must while certificates are being replaced.
-		err := cellclient.New(cfg.Net, a.Store.Target).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
-		if cell.CodeOf(err) == cell.Forbidden {
+		client := cellclient.New(cfg.Net, a.Store.Target)
+		if err := client.Call(ctx, http.MethodGet, "/v1/status", nil, nil); cell.CodeOf(err) == cell.Forbidden {
 			giveUp(err)
+		}
+		for wait := firstLookAtHolders; clock.Sleep(ctx, wait); wait = min(2*wait, time.Minute) {
+			var w cell.Watermark
+			if client.Call(ctx, http.MethodGet, "/v1/watermark", nil, &w) == nil {
+				warnOfAwaitedHost(c.Log, w.HeldBy)
+			}
 		}
 	}()
 	if a.OutOfUse {
@@ -82,4 +91,15 @@ func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status
 		return status, cause
 	}
 	return status, err
+}
+
+const firstLookAtHolders = 5 * time.Second
+
+// warnOfAwaitedHost tells an operator who adopts hosts one after another that this one may be waiting for the next.
+func warnOfAwaitedHost(log *slog.Logger, holders []cell.Holder) {
+	waits := slices.ContainsFunc(holders, func(h cell.Holder) bool { return h.Cause == cell.CauseAwaitsWatermark })
+	if waits && (holders[0].Reason == cell.Unreachable || holders[0].Reason == cell.Fenced) {
+		log.Warn("the store is small, so later events wait for a host that is away: if that is dead too, adopt it now, and leave this adoption running",
+			"away", holders[0].Host)
+	}
 }

@@ -15,3 +15,5 @@
 **On real processes.** With 150 hosts on four busy cores, the three adoptions took 36, 10 and 10 s. The adopter's connections timed out while the cores were overloaded, and it connected again. But the store then filled for good, which is [bug 3861](bug-3861-an-adoption-filled-a-small-store.md).
 
 **Open.** Since that fix, an adoption waits again if the return cannot fit behind it. Adoptions one after another then cannot end, in any order, while retention frees only the start of the log. The rescuer runs eight at once.
+
+Only [a log that can lose its middle](../2410-room-for-a-return.md) would end that. `host adopt` used to wait in silence, and now names the host to adopt beside it (`TestBug2416AnAdoptionNamesTheHostThatItWaitsFor`).
