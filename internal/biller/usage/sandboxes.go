@@ -57,10 +57,6 @@ func parsePlace(cursor, tenant string) (*place, error) {
 func (s *Server) listSandboxes(ctx context.Context, reply *bills.Usage, q *query, from event.Time) error {
 	// A page ends early once it has taken this long, so that others get their turn.
 	const longestPage, growth = 500 * time.Millisecond, 2
-	if err := s.sandboxTurns.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.sandboxTurns.Release(1)
 	at := place{Tenant: xxh3.HashString(q.tenant), From: from, To: q.to}
 	if q.after != nil {
 		at = *q.after

@@ -33,6 +33,10 @@ const (
 	patience = 20 * time.Second
 	// So many requests read closed windows at once, and so many list sandboxes. Each has a connection that is added for it.
 	closedReaders, sandboxReaders = 2, 1
+	// A reply takes kilobytes for each line until it is encoded. So only largeViewers requests at once sum open windows of over fewLines.
+	largeViewers, fewLines = 2, 32
+	// maxUnsent is how many bytes of replies may wait for their clients before any of over fewBytes is refused.
+	maxUnsent, fewBytes = 32 << 20, 16 << 10
 )
 
 var errLoading = cell.Errorf(cell.Unavailable, "the biller is loading its state; try again, or ask its standby")
@@ -43,7 +47,8 @@ type Server struct {
 	db    atomic.Pointer[billdb.DB]
 	desk  atomic.Pointer[desk] // nil while the biller has no state
 
-	requests, closedTurns, sandboxTurns *semaphore.Weighted
+	requests, closedTurns, sandboxTurns, viewTurns *semaphore.Weighted
+	unsent                                         atomic.Int64
 }
 
 // NewServer returns a server with no biller yet. fleet gives what the cells have lately said of themselves.
@@ -51,6 +56,7 @@ func NewServer(fleet func(context.Context) *survey.Fleet) *Server {
 	return &Server{
 		fleet: fleet, requests: semaphore.NewWeighted(MaxRequests),
 		closedTurns: semaphore.NewWeighted(closedReaders), sandboxTurns: semaphore.NewWeighted(sandboxReaders),
+		viewTurns: semaphore.NewWeighted(largeViewers),
 	}
 }
 
@@ -89,10 +95,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	defer s.requests.Release(1)
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	reply, err := s.answer(ctx, &q)
+	body, err := s.answer(ctx, &q)
 	switch {
 	case err == nil:
-		httpapi.Reply(w, reply)
+		return s.send(w, body)
 	case errors.Is(err, context.DeadlineExceeded):
 		return cell.Errorf(cell.Unavailable, "the biller or its database was too busy to answer in %v", patience)
 	case cell.CodeOf(err) == "":
@@ -101,7 +107,19 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
+// send refuses a large reply while too many wait for slow clients.
+func (s *Server) send(w http.ResponseWriter, body []byte) error {
+	size := int64(len(body))
+	defer s.unsent.Add(-size)
+	if others := s.unsent.Add(size) - size; others > maxUnsent && size > fewBytes {
+		return cell.Errorf(cell.Unavailable, "%d MiB of replies about usage are waiting for their clients to read them", others>>20)
+	}
+	httpapi.ReplyEncoded(w, body)
+	return nil
+}
+
+// answer returns the encoded reply. It keeps each turn that it takes until then, which bounds the memory of all requests.
+func (s *Server) answer(ctx context.Context, q *query) ([]byte, error) {
 	d := s.desk.Load()
 	if d == nil {
 		return nil, errLoading
@@ -122,33 +140,45 @@ func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
 	reply := &bills.Usage{Tenant: q.tenant, AsOf: open.asOf, ClosedThrough: open.closedThrough}
 	reply.HeldBy, reply.SilentCells = holdersOf(fleet, q.tenant), silentCells(fleet)
 	s.noteProof(ctx, d, reply)
-	b := newBreakdown(q.by, d.biller.WindowLength())
-	if to := min(q.to, open.closedThrough); from < to {
-		if err := s.addClosed(ctx, reply, b, from, to); err != nil {
-			return nil, err
-		}
-	}
-	noteOpenLosses(reply, fleet, d.biller.LostCells(), max(from, open.closedThrough), q.to)
 	if err := s.noteLeftOut(ctx, d, reply, from); err != nil {
 		return nil, err
 	}
+	if q.by == bills.BySandbox {
+		if err := s.sandboxTurns.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.sandboxTurns.Release(1)
+		if err := s.listSandboxes(ctx, reply, q, from); err != nil {
+			return nil, err
+		}
+	}
+	b := newBreakdown(q.by, d.biller.WindowLength())
+	if to := min(q.to, open.closedThrough); from < to {
+		if err := s.closedTurns.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.closedTurns.Release(1)
+		if err := s.addClosed(ctx, reply, b, from, to); err != nil {
+			return nil, err
+		}
+	} else if open.lines+len(open.rows) > fewLines {
+		if err := s.viewTurns.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.viewTurns.Release(1)
+	}
+	noteOpenLosses(reply, fleet, d.biller.LostCells(), max(from, open.closedThrough), q.to)
 	for _, row := range open.rows {
 		if from <= row.start && row.start < q.to {
 			b.into(&b.open, row.start).Add(row.Total)
 		}
 	}
-	if b.fill(reply); q.by == bills.BySandbox {
-		err = s.listSandboxes(ctx, reply, q, from)
-	}
-	return reply, err
+	b.fill(reply)
+	return httpapi.Encode(reply), nil
 }
 
 // addClosed adds a tenant's bills and their doubts, for the windows from one end to another, which the biller has seen closed.
 func (s *Server) addClosed(ctx context.Context, reply *bills.Usage, b *breakdown, start, end event.Time) error {
-	if err := s.closedTurns.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.closedTurns.Release(1)
 	db, tenant := s.db.Load(), reply.Tenant
 	before, err := db.LastCommit(ctx)
 	if err == nil && before.ClosedThrough() < end {

@@ -19,6 +19,7 @@ import (
 type view struct {
 	closedThrough, asOf event.Time
 	rows                []openRow // in order
+	lines               int       // in all the rows
 
 	freshAt      time.Time // when asOf was the present
 	madeAt       time.Time
@@ -55,7 +56,7 @@ func (b *batch) previewWithRetries(biller core.Previewer) (views map[string]*vie
 // preview returns a view of each of some tenants.
 func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 	const mostLines = 10 * bills.MaxUsageLines // of a view, in all its windows
-	views, counts, window := map[string]*view{}, map[string]int{}, biller.WindowLength()
+	views, window := map[string]*view{}, biller.WindowLength()
 	for _, tenant := range b.tenants {
 		views[tenant] = new(view)
 	}
@@ -69,7 +70,7 @@ func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 		v, total := views[line.Tenant], &sums.Total{MostLines: bills.MaxUsageLines}
 		v.rows = append(v.rows, openRow{start, total})
 		total.AddRow(line, line.Lines.Len() > 0)
-		if counts[line.Tenant] += line.Lines.Len(); counts[line.Tenant] > mostLines || line.Lines.Len() > total.MostLines {
+		if v.lines += line.Lines.Len(); v.lines > mostLines || line.Lines.Len() > total.MostLines {
 			total.OmitLines()
 			return nil
 		}
@@ -87,7 +88,7 @@ func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 		v.asOf = max(answer.Charged.Of(tenant), v.closedThrough)
 		v.madeAt, v.freshAt = time.Now(), began.Add(-min(max(now.Sub(v.asOf), 0), recent))
 		slices.SortFunc(v.rows, func(a, b openRow) int { return int(a.start - b.start) })
-		v.sandboxes = max(v.meanRunning(window), counts[tenant])
+		v.sandboxes = max(v.meanRunning(window), v.lines)
 	}
 	return views, nil
 }

@@ -47,6 +47,19 @@ func Reply(w http.ResponseWriter, v any) {
 	encode(w, v)
 }
 
+// Encode returns the body that Reply would send.
+func Encode(v any) []byte {
+	var body bytes.Buffer
+	encode(&body, v)
+	return body.Bytes()
+}
+
+// ReplyEncoded sends what Encode has returned.
+func ReplyEncoded(w http.ResponseWriter, body []byte) {
+	beginReply(w, http.StatusOK)
+	_, _ = w.Write(body) // the client has gone
+}
+
 // LimitReply gives the client TransferTimeout from now to take the reply.
 func LimitReply(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(TransferTimeout)) // fails only if the client has gone
