@@ -347,6 +347,31 @@ func (r *rig) billerAt(index uint64) {
 	}))
 }
 
+func TestBug6002RetentionKeepsThoseWindowsAfterTheBillerHasLeftTheCutoff(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	here, away := hosts[0], hosts[1]
+	r.keepUp(20*time.Second, hosts...)
+	first := r.index + 1
+	here.send(r.now.Wall, r.now.Wall)
+	r.keepUp(30*time.Second, here)
+	r.billerAt(r.index)
+	r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: r.follower.applied.Cutoff().Window(r.id.Window)}}})
+	away = r.connect(away.again())
+	r.keepUp(30*time.Second, here, away)
+	if keep := r.follower.applied.Keep(0); keep > first {
+		t.Errorf("the biller may read entry %d again, and retention keeps the log from entry %d", first, keep)
+	}
+
+	r.keepUp(30*time.Second, here)
+	position := r.index
+	r.billerAt(position)
+	away = r.connect(away.again())
+	r.keepUp(30*time.Second, here, away)
+	if keep := r.follower.applied.Keep(0); keep != position {
+		t.Errorf("the biller has waited for every window before entry %d, and retention keeps the log from entry %d", position, keep)
+	}
+}
+
 func TestRetentionKeepsTheWindowsWhoseLateEventsABillerHasYetToBill(t *testing.T) {
 	r, hosts := newCutoffRig(t, 2)
 	here, away := hosts[0], hosts[1]

@@ -32,8 +32,19 @@ func (l *Ledger) AwaitsCut(retain, window time.Duration) bool {
 	return slices.ContainsFunc(l.databases, caughtUp) && len(l.marks) > 0 && l.Keep(retain) < l.keep(retain, afterCut)
 }
 
-func (l *Ledger) closesAtCutoff(owner string) bool {
-	return slices.ContainsFunc(l.databases, func(d *wire.Database) bool { return d.Owner == owner && atCutoff(d) })
+// billsLateEvents reports whether an owner's database closes at the cutoff, or has closed so any window from unsealed on. unsealed may be Unset.
+func (l *Ledger) billsLateEvents(owner string, unsealed event.Time) bool {
+	at := slices.IndexFunc(l.databases, func(d *wire.Database) bool { return d.Owner == owner })
+	if at < 0 {
+		return false
+	}
+	changes := l.databases[at].CloseAt
+	for i, change := range changes {
+		if change.Cutoff && (i+1 == len(changes) || unsealed != event.Unset && unsealed < event.Time(changes[i+1].From)) {
+			return true
+		}
+	}
+	return false
 }
 
 func atCutoff(d *wire.Database) bool { return len(d.CloseAt) > 0 && d.CloseAt[len(d.CloseAt)-1].Cutoff }

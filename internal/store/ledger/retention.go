@@ -30,7 +30,7 @@ func (l *Ledger) Keep(retain time.Duration) uint64 {
 func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uint64 {
 	keep := l.KeepWithoutReaders(retain)
 	for _, r := range l.readers {
-		if l.closesAtCutoff(r.Owner) {
+		if l.billsLateEvents(r.Owner, l.unsealedAt(r.Index)) {
 			keep = min(keep, needs(r.Index))
 		} else {
 			keep = min(keep, r.Index)
@@ -42,13 +42,21 @@ func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uin
 // FirstUnsealedAt returns an entry from before the windows that were unsealed at index, or index if no host was passed there.
 // A biller at the cutoff has closed those windows. But to bill their late events it may read them again, as waiting would not have to.
 func (l *Ledger) FirstUnsealedAt(index uint64) uint64 {
+	if start := l.unsealedAt(index); start != event.Unset {
+		return l.before(start)
+	}
+	return index
+}
+
+// unsealedAt returns the start of the first window that was unsealed at index, or Unset if no host was passed there.
+func (l *Ledger) unsealedAt(index uint64) event.Time {
 	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > index })
 	for _, near := range l.marks[max(next-1, 0):min(next+1, len(l.marks))] {
 		if near.Unsealed != 0 {
-			return l.before(event.Time(near.Unsealed))
+			return event.Time(near.Unsealed)
 		}
 	}
-	return index
+	return event.Unset
 }
 
 // before returns an entry that precedes every event from a time on. The ledger must have a mark.
