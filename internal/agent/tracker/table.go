@@ -61,7 +61,7 @@ func (t *table) add(s *sandbox, k known, own terms) {
 		k.flags |= keepsDimensions
 	}
 	k.terms = t.terms.acquire(own)
-	s.changes = append(slices.Clip(s.changes), k)
+	s.changes = slices.Concat(s.changes, []known{k}) // with no room to spare
 	t.follow(s)
 }
 

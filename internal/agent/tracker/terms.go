@@ -67,11 +67,13 @@ func (all termsTable) acquire(t terms) *sharedTerms {
 	shared := all[key]
 	if shared == nil {
 		t.sizes, t.dimensions = slices.Clone(t.sizes), slices.Clone(t.dimensions)
-		for i, v := range t.sizes { // the strings may be parts of a whole request
-			t.sizes[i].Name = strings.Clone(v.Name)
+		// The strings may be parts of a whole request, and the key has a copy of each.
+		inKey := func(text string) string { return key.sets[strings.Index(key.sets, text):][:len(text)] }
+		for i, v := range t.sizes {
+			t.sizes[i].Name = inKey(v.Name)
 		}
 		for i, l := range t.dimensions {
-			t.dimensions[i] = event.Label{Name: strings.Clone(l.Name), Text: strings.Clone(l.Text)}
+			t.dimensions[i] = event.Label{Name: inKey(l.Name), Text: inKey(l.Text)}
 		}
 		shared = &sharedTerms{terms: t, key: key}
 		all[key] = shared
