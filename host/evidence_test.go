@@ -533,6 +533,28 @@ func TestBug5924AChangeOfThePastLeavesAnAssumedEndStanding(t *testing.T) {
 	}
 }
 
+func TestBug5927ARebootChargesNoRunThatAnEarlierTrackerHasEnded(t *testing.T) {
+	for _, ranOn := range []bool{false, true} {
+		s := newScene(t)
+		start := s.confirm(s.named(Start, 1))
+		s.pass(1500 * time.Millisecond)
+		s.idle(time.Minute)
+		testkit.Check(t, s.restart(tracker.Config{}, false, start))
+		want := billOf(s.events(start.Name))
+		s.idle(time.Hour)
+		s.journal.NoteAlive(s.clocks())
+		testkit.Check(t, s.journal.Close())
+		if down := s.now.Std().Sub(start.At).Microseconds(); ranOn { // the earlier list was wrong
+			want = usage{down, down, 0}
+		}
+		s.powerCycle(time.Minute)
+		testkit.Check(t, s.restart(tracker.Config{}, ranOn, start))
+		if got := billOf(s.events(start.Name)); got.running < want.running || got.running > want.running+sceneLease.Microseconds() || !ranOn && got != want {
+			t.Errorf("the bill is %+v, want %+v: %s", got, want, describe(s.events(start.Name)))
+		}
+	}
+}
+
 // The daemon rightly leaves a dead sandbox unnamed, and then records a new run of that name which began just before.
 func TestBug5800ALateRunAfterAnAssumedEndIsChargedUpToItsEnd(t *testing.T) {
 	for _, startIsSaved := range []bool{true, false} {

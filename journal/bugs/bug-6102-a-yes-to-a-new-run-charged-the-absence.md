@@ -2,7 +2,7 @@
 
 **Area.** trackers
 
-**Found by** a model, in writing the test of bug 6100.
+**Found by** a model, in writing the test of bug 6100. A model-run test of real processes then reported it as 5926. 0.6.0 has it too.
 
 **Showed.** A daemon returned, and rightly did not name a dead sandbox of its history. It started that name again, and said yes to it before it recorded the start. 71 s were charged for 11, in simulated time.
 

@@ -14,12 +14,14 @@ import (
 type past struct {
 	// listed has the sandboxes that an earlier tracker left running. After Start it has only those that the history left out.
 	listed       map[Name]*listing
-	breaks       []*knownBreak       // the reboots and suspensions, oldest first
-	breaksSeen   int                 // counts those, with any that have been dropped
-	lastEvent    event.Time          // the latest time that the journal had saved
-	booted       event.Time          // when the present boot began, or Unset
-	level        int                 // the cell's, when the tracker last read the list
-	incomplete   bool                // the list may lack some sandboxes
+	breaks       []*knownBreak // the reboots and suspensions, oldest first
+	breaksSeen   int           // counts those, with any that have been dropped
+	lastEvent    event.Time    // the latest time that the journal had saved
+	booted       event.Time    // when the present boot began, or Unset
+	level        int           // the cell's, when the tracker last read the list
+	incomplete   bool          // the list may lack some sandboxes
+	mayLackRuns  bool          // so it may, or another journal of the host may have run some
+	heldSigns    heldSigns
 	held         []*Pending          // resizes of the history that lie in no known run
 	breaksBefore map[tag]int32       // for the changes of the history that a break followed: how many had come before
 	strays       map[Name][]*Pending // those that still did at its end
@@ -65,6 +67,8 @@ func (c *Core) readList(list journal.Running) {
 	c.ranIfNamed = map[*sandbox]Moment{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
+	c.mayLackRuns = list.Incomplete || list.Behind || list.Recalled
+	c.heldSigns = heldSigns{from: map[*sandbox]int{}, hasNews: map[*sandbox]bool{}}
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}
 	}
@@ -216,6 +220,7 @@ func (c *Core) Start(renew bool) (ended []Name, err error) {
 		return nil, errConflict(tie.Sandbox, step, false)
 	}
 	c.releaseHeld(true)
+	c.releaseSigns()
 	c.started = true
 	for _, s := range c.sorted() {
 		if c.startSandbox(s, renew) {
@@ -226,7 +231,7 @@ func (c *Core) Start(renew bool) (ended []Name, err error) {
 		c.abandon(name)
 		ended = append(ended, name)
 	}
-	c.breaksBefore, c.early, c.ranIfNamed = nil, nil, nil
+	c.breaksBefore, c.early, c.ranIfNamed, c.heldSigns = nil, nil, nil, heldSigns{}
 	return ended, nil
 }
 
@@ -236,11 +241,13 @@ func (c *Core) startSandbox(s *sandbox, renew bool) (ended bool) {
 	if l != nil && l.foreign { // its last event has no boot, so only a sign joins it to this tracker's events
 		c.signs.push(&statement{sandbox: s, kind: signNote, at: l.time})
 	}
-	c.renewHistory(s)
+	if !c.wasEndedBefore(s) {
+		c.renewHistory(s)
+	}
 	if l != nil && len(s.changes) > 0 {
 		c.takeUp(s, l)
 	}
-	ended = s.runs && !s.named && !c.early.hasYes(s.name())
+	ended = c.isUnvouched(s)
 	if at, found := c.ranIfNamed[s]; found && s.runs && !ended {
 		c.say(s, renewal, at).terms = s.last().terms
 	}
@@ -255,6 +262,9 @@ func (c *Core) startSandbox(s *sandbox, renew bool) (ended bool) {
 	c.tidy(s)
 	return ended
 }
+
+// isUnvouched reports whether the history has a sandbox running, and the daemon has neither named it nor said yes.
+func (c *Core) isUnvouched(s *sandbox) bool { return s.runs && !s.named && !c.early.hasYes(s.name()) }
 
 // takeUp goes on from the listed event of a sandbox that has known changes. The listing has then served its purpose.
 func (c *Core) takeUp(s *sandbox, l *listing) {

@@ -292,7 +292,7 @@ func (c *Core) enqueue(p *Pending) {
 	switch {
 	case !p.mayPrecedeBreaks():
 	case p.history:
-		c.signBreaks(p.sandbox, c.breaksSince(p.moment()))
+		c.signHistory(p)
 	default:
 		p.unsigned = c.unsignedBreaks(p.sandbox, c.breaksSince(p.moment()))
 	}

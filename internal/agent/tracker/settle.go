@@ -73,6 +73,9 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil {
 		c.noteSave(p.sandbox, result, fresh)
 	}
+	if p.sandbox != nil && fresh {
+		c.noteNews(p.sandbox)
+	}
 	l := c.listed[p.name()]
 	if l != nil && fresh && p.step.Stops() {
 		l.stopped, l.assumed = true, false

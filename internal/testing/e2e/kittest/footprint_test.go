@@ -53,6 +53,30 @@ func manyStarts(first, count int) (starts []tracker.Change, names []tracker.Name
 
 func TestATrackerOf16000SandboxesFitsIn64MiB(t *testing.T) { runCrowdedTracker(t, 16_000, 64) }
 
+func TestBug5923ATrackerOf16000SandboxesThatOftenChangeFitsIn64MiB(t *testing.T) {
+	testkit.Slow(t)
+	binary, addr := testkit.Binary(t), testkit.FreeAddr("127.0.0.1")
+	up := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
+	t.Cleanup(func() { testkit.Check(t, up.Stop()) })
+	agent := start(t, exec.Command(binary, "agent", "--host", "big", "--dir", t.TempDir(), "--store", up.Named, "--listen", addr))
+	client := &trackerClient{url: "http://" + addr + "/v1/trackers/first"}
+	changes, names := manyStarts(0, 16_000)
+	testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": changes, "running": names}) })
+	for round := range 12 {
+		for i := range changes {
+			changes[i].Step, changes[i].At, changes[i].MemoryMiB = tracker.Resize, time.Now(), int64(round*len(changes)+i)
+		}
+		for some := range slices.Chunk(changes, 1000) {
+			testkit.Check(t, client.call("POST", "/changes", map[string]any{"changes": some}))
+		}
+	}
+	var wrong error
+	if peak := uptest.PeakMiB(agent.cmd.Process.Pid); peak > 64 {
+		wrong = fmt.Errorf("the peak is %d MiB", peak)
+	}
+	testkit.KnownBug(t, 5923, wrong)
+}
+
 func TestAFullAgentRefusesOnlyNewSandboxes(t *testing.T) {
 	client, names, renew := runCrowdedTracker(t, 99_000, 192)
 	var confirmed []tracker.Change
