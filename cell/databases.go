@@ -91,6 +91,24 @@ type Testimony struct {
 	// LateThrough is that of those Bills, if they had one. SurvivorCutoff is then the cutoff with which the recovery began.
 	LateThrough    event.Time `json:"late_through,omitzero"`
 	SurvivorCutoff event.Time `json:"survivor_cutoff,omitzero"`
+	// EarlierCuts is what the recoveries before the last have lost.
+	EarlierCuts []LostCuts `json:"earlier_cuts,omitzero"`
+}
+
+// LostCuts is the times between which a recovery may have moved events to other windows, if those close at the cutoff.
+// To is just after the end of its bills if those may be owed late events.
+type LostCuts struct {
+	From event.Time `json:"from,omitzero"`
+	To   event.Time `json:"to"`
+}
+
+// LostCuts returns those of every recovery.
+func (t *Testimony) LostCuts() []LostCuts {
+	all := slices.Clone(t.EarlierCuts)
+	if t.Published == event.Unset {
+		return all
+	}
+	return append(all, LostCuts{t.SurvivorCutoff, cmp.Or(t.LateThrough, cmp.Or(t.BilledThrough, t.Published)+1)})
 }
 
 // Merged returns what the cell keeps for a database that has just told it said.

@@ -14,17 +14,16 @@ import (
 // A recovered cell lands again what its survivor lacked, and no longer shows when those events were due. Only the database that
 // had closed their windows knows which of them it has billed, and where. Any other would bill them in other rows, twice or never.
 
-// lostCuts returns the times between which a recovery may have moved events to other windows, if those close at the cutoff.
-// The second is just after the end of the bills if those may be owed late events.
-func lostCuts(t cell.Testimony, window time.Duration) (from, to event.Time) {
-	if t.Published == event.Unset {
-		return event.Unset, event.Unset
+// lostCuts returns those that span a window, each from the start of its first. The one that ends last comes first, so that
+// a refusal names a remedy for them all.
+func lostCuts(t cell.Testimony, window time.Duration) (spans []cell.LostCuts) {
+	for _, lost := range t.LostCuts() {
+		if lost.From = lost.From.Window(window); lost.From < lost.To.Window(window) {
+			spans = append(spans, lost)
+		}
 	}
-	from, to = t.SurvivorCutoff.Window(window), cmp.Or(t.LateThrough, cmp.Or(t.BilledThrough, t.Published)+1)
-	if from >= to.Window(window) {
-		return event.Unset, event.Unset
-	}
-	return from, to
+	slices.SortFunc(spans, func(a, b cell.LostCuts) int { return cmp.Compare(b.To, a.To) })
+	return spans
 }
 
 // CheckCuts refuses a database that is behind the windows that were closed under its ids, if the cell has lost their cuts.
@@ -36,12 +35,13 @@ func CheckCuts(own Own, t cell.Testimony, first, accepted event.Time) error {
 			closed = max(closed, d.ClosedThrough)
 		}
 	}
-	from, to := lostCuts(t, own.Window)
-	if to = min(to.Window(own.Window), closed); accepted >= to || !fold.CloseAt(own.CloseAt).CutsIn(max(from, first, own.ClosedThrough), to) {
-		return nil
+	for _, lost := range lostCuts(t, own.Window) {
+		if to := min(lost.To.Window(own.Window), closed); accepted < to && fold.CloseAt(own.CloseAt).CutsIn(max(lost.From, first, own.ClosedThrough), to) {
+			return fmt.Errorf("it was recovered, and no longer shows which events the windows up to %v were closed with at the cutoff, so late usage could be billed twice or never: "+
+				"restore a backup from after then, or give --accept-loss %[1]v to close them again all the same", to)
+		}
 	}
-	return fmt.Errorf("it was recovered, and no longer shows which events the windows up to %v were closed with at the cutoff, so late usage could be billed twice or never: "+
-		"restore a backup from after then, or give --accept-loss %[1]v to close them again all the same", to)
+	return nil
 }
 
 // checkCuts is CheckCuts for a new database that takes over from one whose windows closed in this way.
@@ -51,11 +51,12 @@ func (n *Newcomer) checkCuts(changes fold.CloseAt) error {
 	}
 	for _, c := range n.Cells {
 		window := time.Duration(c.Status.WindowSeconds) * time.Second
-		from, to := lostCuts(c.Testimony, window)
-		if n.From < to && n.AcceptLoss < to.Window(window) && changes.CutsIn(max(from, n.From-1), to.Window(window)) {
-			return fmt.Errorf("cell %s was recovered, and only the earlier database knows which late events it has billed at the cutoff, so they could be billed twice or never: "+
-				"let that one, or a backup of it, close the windows through %v, and give that time or its later end as --from. To go on all the same, give --accept-loss %v",
-				c.Status.Cell, (to - 1).Window(window).Add(window), to.Window(window))
+		for _, lost := range lostCuts(c.Testimony, window) {
+			if to := lost.To; n.From < to && n.AcceptLoss < to.Window(window) && changes.CutsIn(max(lost.From, n.From-1), to.Window(window)) {
+				return fmt.Errorf("cell %s was recovered, and only the earlier database knows which late events it has billed at the cutoff, so they could be billed twice or never: "+
+					"let that one, or a backup of it, close the windows through %v, and give that time or its later end as --from. To go on all the same, give --accept-loss %v",
+					c.Status.Cell, (to - 1).Window(window).Add(window), to.Window(window))
+			}
 		}
 	}
 	return nil

@@ -2626,9 +2626,10 @@ type Life struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The highest watermark published in earlier lives; zero in a cell's first.
-	Published       int64 `protobuf:"fixed64,2,opt,name=published,proto3" json:"published,omitempty"`
-	KeepsBills      bool  `protobuf:"varint,3,opt,name=keeps_bills,json=keepsBills,proto3" json:"keeps_bills,omitempty"`                 // in a control: it corrects only the watermark of a recovery
-	PublishedBefore int64 `protobuf:"fixed64,4,opt,name=published_before,json=publishedBefore,proto3" json:"published_before,omitempty"` // in a checkpoint: what the life before this one had for published
+	Published       int64       `protobuf:"fixed64,2,opt,name=published,proto3" json:"published,omitempty"`
+	KeepsBills      bool        `protobuf:"varint,3,opt,name=keeps_bills,json=keepsBills,proto3" json:"keeps_bills,omitempty"`                 // in a control: it corrects only the watermark of a recovery
+	PublishedBefore int64       `protobuf:"fixed64,4,opt,name=published_before,json=publishedBefore,proto3" json:"published_before,omitempty"` // in a checkpoint: what the life before this one had for published
+	LostCuts        []*LostCuts `protobuf:"bytes,5,rep,name=lost_cuts,json=lostCuts,proto3" json:"lost_cuts,omitempty"`                        // in a checkpoint: of each earlier life that began with a recovery
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2687,6 +2688,66 @@ func (x *Life) GetKeepsBills() bool {
 func (x *Life) GetPublishedBefore() int64 {
 	if x != nil {
 		return x.PublishedBefore
+	}
+	return 0
+}
+
+func (x *Life) GetLostCuts() []*LostCuts {
+	if x != nil {
+		return x.LostCuts
+	}
+	return nil
+}
+
+// LostCuts is as in package cell.
+type LostCuts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostCuts) Reset() {
+	*x = LostCuts{}
+	mi := &file_entry_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostCuts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostCuts) ProtoMessage() {}
+
+func (x *LostCuts) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostCuts.ProtoReflect.Descriptor instead.
+func (*LostCuts) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LostCuts) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *LostCuts) GetTo() int64 {
+	if x != nil {
+		return x.To
 	}
 	return 0
 }
@@ -2914,13 +2975,17 @@ const file_entry_proto_rawDesc = "" +
 	"\x0eclosed_through\x18\x04 \x01(\x10R\rclosedThrough\x12\x17\n" +
 	"\asaid_at\x18\x05 \x01(\x10R\x06saidAt\x12\x14\n" +
 	"\x05level\x18\x06 \x01(\rR\x05level\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\x80\x01\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\xb1\x01\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\x10R\tpublished\x12\x1f\n" +
 	"\vkeeps_bills\x18\x03 \x01(\bR\n" +
 	"keepsBills\x12)\n" +
-	"\x10published_before\x18\x04 \x01(\x10R\x0fpublishedBefore*\x81\x01\n" +
+	"\x10published_before\x18\x04 \x01(\x10R\x0fpublishedBefore\x12/\n" +
+	"\tlost_cuts\x18\x05 \x03(\v2\x12.plimsoll.LostCutsR\blostCuts\".\n" +
+	"\bLostCuts\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x10R\x02to*\x81\x01\n" +
 	"\n" +
 	"NoticeKind\x12\x12\n" +
 	"\x0eNOTICE_UNKNOWN\x10\x00\x12\x13\n" +
@@ -2943,7 +3008,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2976,7 +3041,8 @@ var file_entry_proto_goTypes = []any{
 	(*Word)(nil),           // 28: plimsoll.Word
 	(*ReaderPosition)(nil), // 29: plimsoll.ReaderPosition
 	(*Life)(nil),           // 30: plimsoll.Life
-	(*GrantChange)(nil),    // 31: plimsoll.GrantChange
+	(*LostCuts)(nil),       // 31: plimsoll.LostCuts
+	(*GrantChange)(nil),    // 32: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	4,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2986,7 +3052,7 @@ var file_entry_proto_depIdxs = []int32{
 	15, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	14, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	12, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	31, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	32, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	7,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	6,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	15, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -3024,11 +3090,12 @@ var file_entry_proto_depIdxs = []int32{
 	27, // 42: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
 	26, // 43: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
 	25, // 44: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 45: plimsoll.Life.lost_cuts:type_name -> plimsoll.LostCuts
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -3054,7 +3121,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

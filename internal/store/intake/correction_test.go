@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -174,6 +175,40 @@ func TestBug5123TheCellSaysWhetherItLacksBilledEvents(t *testing.T) {
 		}))
 		if said.BilledLanded != c.landed || said.LateThrough != t0 || said.SurvivorCutoff != r.follower.applied.Cutoff() {
 			t.Errorf("if %s, it says %+v", name, said)
+		}
+	}
+}
+
+// The second recovery's bills say that it has lost no cut.
+func TestBug5941ACellRemembersTheCutsThatAnEarlierRecoveryLost(t *testing.T) {
+	for _, first := range []struct{ billed, confirmed bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		r := newRig(t)
+		r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Upgrade(cell.FourthLevel, done, now) }))
+		lostCuts := func() (lost []cell.LostCuts) {
+			r.check(r.ask(func(done func(error), now clock.Now) {
+				r.leader.Witness(cell.WitnessRequest{}, func(t cell.Testimony, err error) { lost = t.LostCuts(); done(err) }, now)
+			}))
+			return lost
+		}
+		r.recovered()
+		if first.billed {
+			r.giveBills(&wire.Bills{Before: int64(at(time.Second)), LateThrough: int64(at(time.Second))})
+		}
+		want := lostCuts()
+		if first.confirmed {
+			r.check(r.ask(r.leader.ConfirmRecovery))
+		} else if !first.billed {
+			want = nil
+		}
+
+		r.id.Life = 3
+		r.restart(r.follower.Checkpoint())
+		r.giveBills(&wire.Bills{Before: int64(at(time.Second)), LateThrough: int64(t0)})
+		r.check(r.ask(func(done func(error), now clock.Now) { r.leader.RaisePublished(at(2*time.Second), done, now) }))
+		r.failOver()
+		want = append(want, cell.LostCuts{From: r.follower.applied.Cutoff(), To: t0})
+		if got := lostCuts(); !slices.Equal(got, want) {
+			t.Errorf("after a recovery that was %+v, the lost cuts are %v, want %v", first, got, want)
 		}
 	}
 }

@@ -16,11 +16,8 @@ const maxListed = 1024
 func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, error), now clock.Now) {
 	var t cell.Testimony
 	c.change(func(d *draft.Draft) error {
-		t = cell.Testimony{
-			Level: d.Head.Level(), Databases: []cell.Database{}, Readers: c.Readers(), Unprefixed: d.Head.Unprefixed(),
-			Published: event.Time(d.Head.Life().GetPublished()), BilledThrough: d.Head.Bills().Before,
-			LateThrough: d.Head.Bills().LateThrough, SurvivorCutoff: d.Head.Bills().SurvivorCutoff,
-		}
+		t = d.Head.Recoveries()
+		t.Level, t.Databases, t.Readers, t.Unprefixed = d.Head.Level(), []cell.Database{}, c.Readers(), d.Head.Unprefixed()
 		for _, kept := range d.Head.Databases() {
 			t.Databases = append(t.Databases, databaseOf(kept, d.CellClock))
 		}

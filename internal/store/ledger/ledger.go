@@ -125,13 +125,13 @@ func (l *Ledger) Control(c *wire.Control) error {
 	case *wire.Control_DroppedBy:
 		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:
-		l.setUnconfirmed(l.life != nil || change.BeginLife.Published != 0)
-		before, another := l.life.GetPublishedBefore(), change.BeginLife.Id != l.life.GetId()
+		before, lostCuts, another := l.life.GetPublishedBefore(), l.life.GetLostCuts(), change.BeginLife.Id != l.life.GetId()
 		if another {
-			before = l.life.GetPublished()
+			before, lostCuts = l.life.GetPublished(), l.lostCuts()
 			l.EndGenerations(event.MaxTime + 1) // its entry has no batch, unlike one that states the life again
 		}
-		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished()), PublishedBefore: before}
+		l.setUnconfirmed(l.life != nil || change.BeginLife.Published != 0)
+		l.life = &wire.Life{Id: change.BeginLife.Id, Published: max(change.BeginLife.Published, l.life.GetPublished()), PublishedBefore: before, LostCuts: lostCuts}
 		if !change.BeginLife.KeepsBills {
 			l.forgetBills(another)
 		}

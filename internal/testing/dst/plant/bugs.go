@@ -72,6 +72,7 @@ var bugs = []bug{
 	{"numbers: a reader ignores repeated definitions", "format/entry/tables.go", "len(l.Repeated) > 0", "false"},
 	{"recaps: a naming is due none", "store/ledger/names.go", "p.recapping.name(len(tail), l.generations.spacing.now())", ""},
 	{"numbers: an abandoned generation keeps the lookback", "store/ledger/generations.go", "b.open == 0", "false"},
+	{"recovery: an earlier one's lost cuts are forgotten", "store/ledger/ledger.go", "l.life.GetPublished(), l.lostCuts()", "l.life.GetPublished(), nil"},
 	// A full store.
 	{"room: an adoption lands ahead of a return that cannot follow it", "store/intake/horizon.go", " && !c.wouldOverfill(s)", ""},
 	{"room: nothing is set aside for a burst", "store/intake/horizon.go", "c.burstBytes()+ahead", "ahead"},
@@ -127,7 +128,7 @@ var bugs = []bug{
 	{"due: a resent event counts as unbilled", "biller/core/cutoff_intake.go", "all.Without(b.Resent.Find(record.Names))", "all"},
 	{"due: a restart counts late events again", "biller/core/cutoff_intake.go", "delay.Due >= in.next {", "true {"},
 	{"due: a restart misses a cut", "biller/core/cutoff_intake.go", "return closeAt.CutsIn(since, opening.Cutoff.Window(window))", "return false"},
-	{"due: a recovery loses no cut", "biller/witness/recovered.go", "if t.Published == event.Unset {", "if true {"},
+	{"due: a recovery loses no cut", "biller/witness/recovered.go", "range t.LostCuts() {", "range t.LostCuts()[:0] {"},
 	{"due: a restart misses a manifest", "biller/core/cutoff_intake.go", "f.manifests[m.Start] = m", "_ = m"},
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
@@ -490,6 +491,7 @@ var byHand = map[string]test{
 	"numbers: a reader ignores repeated definitions":          {"store/intake", "TestP1ADamagedSectorMakesNoIntactBlockUnreadable"},
 	"recaps: a naming is due none":                            {"store/intake", "TestBug200EventsOutliveUnappliedDamageBeforeAnElectionOrWithManyRuns"},
 	"numbers: an abandoned generation keeps the lookback":     {"store/intake", "TestBug6001ALookbackReachesOnlyToGenerationsThatCanGoOn"},
+	"recovery: an earlier one's lost cuts are forgotten":      {"store/intake", "TestBug5941ACellRemembersTheCutsThatAnEarlierRecoveryLost"},
 	"lookback: a backlog does not end it":                     {"store/intake", "TestBug3821ALookbackCannotFillTheStore"},
 
 	"due: a transcript forgets the cutoff":         {"biller", "TestP7ABillerThatIsKilledUnderTheCutoffResumesFromItsTranscript"},
