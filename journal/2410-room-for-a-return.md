@@ -29,13 +29,17 @@ With the full allowance, the return still stopped at 62,084 of 120,000 events. F
 | --- | --- |
 | Each mark records the first entry of the unsealed windows | It drained in 9 s, but named the healthy hosts. The position is a horizon ahead of the watermark, and keeps a horizon behind it, so the store needs twice the room. |
 | And the cutoff waits for the returning host | Right on real processes. In the seeded test, over a third of 100 returns named a healthy host, since live events still ran ahead. |
-| And no later window begins | All of 400 seeds pass. A planted bug then showed that the new field was no longer needed, so no format changed. |
+| And no later window begins | All of 400 seeds pass. |
+| Without the marks' new field, since a planted bug showed no need for it | Wrong. On real processes the store jammed once on busy cores, and when the host paused in its return. A host that leaves again is passed again, so the test now has those, and all 100 of them jammed. |
+| With the field again | All drain. In 16 of those 100, a close that frees the store names the healthy host. |
+
+Release 0.6.0 ignores the field, and a mark without it is read as before.
 
 So the cutoff *rests* once the horizon has stopped it, until the watermark has caught up. Bills were waiting for the horizon in any case. The biller's pacing is off meanwhile: it takes up late events only as the cutoff moves, so each would wait for the other.
 
 ## Figures
 
-Single runs on real processes, on a shared machine, with windows of 2 s and `--retain 4s`. No healthy host was named. The second to fourth were made before live events were held back.
+Single runs on real processes, on a shared machine, with windows of 2 s and `--retain 4s`. No healthy host was named. The second to fourth are of the second draft.
 
 | Backlog | Store | Until it is billed and a new window has closed |
 | --- | --- | --- |

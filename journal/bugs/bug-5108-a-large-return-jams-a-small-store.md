@@ -8,7 +8,7 @@
 
 **Cause.** [The horizon](../158-a-horizon-for-small-stores.md) allows a passed host 1 MiB for each second of its absence, so that bills can go on. Live events land that far ahead of the watermark. Retention frees only a prefix of the log, and keeps those events until their windows seal, which needs the whole backlog to land behind them. And with any allowance, the windows that the cell keeps for a biller at the cutoff pinned the whole return.
 
-**Fix.** At the cutoff, 256 MiB is set aside beyond the allowance. Once the horizon has stopped the cutoff, that waits for the returning hosts. A full store also gives the biller a second to move its position, before it passes anyone. [Journal 2410](../2410-room-for-a-return.md) has what else was tried.
+**Fix.** At the cutoff, 256 MiB is set aside beyond the allowance. The cell keeps the biller's windows from their first event. Once the horizon has stopped the cutoff, that waits for the returning hosts. A full store also gives the biller a second to move its position, before it passes anyone. [Journal 2410](../2410-room-for-a-return.md) has what else was tried.
 
 **Cost.** In an absence longer than `--retain`, bills stop up to 256 s sooner. In a store of under 340 MiB that is after `--retain`, or a second for each free 32 MiB. Appends with `--ack landed` then wait too.
 

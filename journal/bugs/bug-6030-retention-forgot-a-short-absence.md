@@ -8,8 +8,8 @@
 
 **Cause.** Only the ledger's marks say where hosts were passed. They thin out with age, and those of a short absence could all go. An absence between two marks left none at all.
 
-**Fix.** A mark that is thinned out hands that on to the one before it. There is also a mark wherever the cutoff leaves the watermark or meets it again.
+**Fix.** A mark that is thinned out hands that on to the one before it. There is also a mark wherever the cutoff leaves the watermark or meets it again, and at each seal in between.
 
-**Cost.** Two more marks for each absence, until they are thinned out.
+**Cost.** A few more marks, until they are thinned out.
 
 **Tests.** `TestBug6030RetentionRemembersAShortAbsenceAtAnOldPosition`. Every seed of the simulation now checks each position on each replica.

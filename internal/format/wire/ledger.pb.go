@@ -227,7 +227,9 @@ type LedgerMark struct {
 	Time     int64                  `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
 	Unsealed int64                  `protobuf:"fixed64,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"` // the start of the oldest unsealed window, if the cutoff was ahead of the watermark
 	// The first entry whose definitions are needed by the entries from this mark up to the next. Absent if they need none.
-	DefinedFrom   uint64 `protobuf:"varint,4,opt,name=defined_from,json=definedFrom,proto3" json:"defined_from,omitempty"`
+	DefinedFrom uint64 `protobuf:"varint,4,opt,name=defined_from,json=definedFrom,proto3" json:"defined_from,omitempty"`
+	// With unsealed: no earlier entry has an event of that window or a later one. Release 0.6 wrote none.
+	OpenFrom      uint64 `protobuf:"varint,5,opt,name=open_from,json=openFrom,proto3" json:"open_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *LedgerMark) GetUnsealed() int64 {
 func (x *LedgerMark) GetDefinedFrom() uint64 {
 	if x != nil {
 		return x.DefinedFrom
+	}
+	return 0
+}
+
+func (x *LedgerMark) GetOpenFrom() uint64 {
+	if x != nil {
+		return x.OpenFrom
 	}
 	return 0
 }
@@ -543,13 +552,14 @@ const file_ledger_proto_rawDesc = "" +
 	"unprefixed\x183 \x01(\bR\n" +
 	"unprefixed\x12\x16\n" +
 	"\x06cutoff\x184 \x01(\x10R\x06cutoff\x12$\n" +
-	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"u\n" +
+	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"\x92\x01\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x1a\n" +
 	"\bunsealed\x18\x03 \x01(\x10R\bunsealed\x12!\n" +
-	"\fdefined_from\x18\x04 \x01(\x04R\vdefinedFrom\"\x8f\x02\n" +
+	"\fdefined_from\x18\x04 \x01(\x04R\vdefinedFrom\x12\x1b\n" +
+	"\topen_from\x18\x05 \x01(\x04R\bopenFrom\"\x8f\x02\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +

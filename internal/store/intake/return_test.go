@@ -22,6 +22,10 @@ type largeReturn struct {
 	atCutoff              bool
 	// A biller tells the cell of each close, and moves its position so much later. If that is zero, there is no biller.
 	billerLag time.Duration
+	// gathers has the live host send all that it has saved in one block, once the last has landed.
+	gathers bool
+	// The returning host leaves again for 4 s, each time that so many more MiB have landed. If that is zero, it stays.
+	leavesEvery int
 }
 
 // smallCell runs a largeReturn.
@@ -29,13 +33,21 @@ type smallCell struct {
 	*rig
 	largeReturn
 	here     *host
+	unsent   []event.Time // the times of its events
 	closed   event.Time
 	closedAt time.Duration // zero once the position has moved
 }
 
 // step passes a tenth of a second, with as much space as retention leaves.
 func (c *smallCell) step() {
-	c.here.send(c.now.Wall, c.now.Wall)
+	c.unsent = append(c.unsent, c.now.Wall)
+	up := &wire.Up{Report: &wire.Report{SavedSeq: uint64(int(c.here.seq) + len(c.unsent))}}
+	if !c.gathers || c.follower.applied.Producer(c.here.id).Seq == c.here.seq {
+		up.Batch, c.unsent = c.here.batch(c.now.Wall, c.unsent...), nil
+	}
+	checker := NewChecker(c.here.id, c.id.Window)
+	checker.Retain = c.retain
+	c.leader.Receive(c.here.session, checker.Check(up), c.now)
 	for range 10 {
 		c.space = testReserve + int64(c.room)<<20
 		for _, e := range c.log[min(max(c.leader.Keep(c.now), 1), c.index)-1:] {
@@ -72,7 +84,8 @@ func (c *smallCell) bill() {
 	c.leader.Register(position, Turn{}, func(cell.Reader, error) {}, c.now)
 }
 
-// drains returns an error unless the backlog lands, and no cut names the host that stayed.
+// drains returns an error unless the backlog lands, and no cut names the host that stayed. A host that leaves again is passed
+// again, and the store may then need a close that names both.
 func (ret largeReturn) drains(t *testing.T) error {
 	r := newDropRig(t)
 	r.leader.cfg.Retain = ret.retain
@@ -88,9 +101,16 @@ func (ret largeReturn) drains(t *testing.T) error {
 	}
 	returning = r.connect(returning.again())
 	landed := func() int { return int(r.follower.applied.Producer(returning.id).Seq) }
-	for sent, steps := 0, 0; landed() < all; steps++ {
+	for sent, steps, leftAt := 0, 0, 0; landed() < all; steps++ {
 		if steps == 40*ret.away {
 			return fmt.Errorf("%d of %d MiB have landed", landed(), all)
+		}
+		if ret.leavesEvery > 0 && sent == landed() && sent >= leftAt+ret.leavesEvery {
+			r.leader.Close(returning.session)
+			for range 40 {
+				c.step()
+			}
+			returning, leftAt = r.connect(returning.again()), sent
 		}
 		returning.up(&wire.Up{Report: &wire.Report{SavedSeq: uint64(all), BacklogBytes: uint64(all - sent)}})
 		if sent == landed() {
@@ -102,7 +122,7 @@ func (ret largeReturn) drains(t *testing.T) error {
 		c.step()
 	}
 	for _, cut := range r.cuts() {
-		if slices.ContainsFunc(cut.Passed, func(p cell.Passed) bool { return p.Host == "here" }) {
+		if ret.leavesEvery == 0 && slices.ContainsFunc(cut.Passed, func(p cell.Passed) bool { return p.Host == "here" }) {
 			return fmt.Errorf("the cut at %v names a healthy host", cut.Start)
 		}
 	}
@@ -126,6 +146,7 @@ func TestBug5108AnyReturnDrainsPastABillerAtTheCutoff(t *testing.T) {
 			away: 15 + random.IntN(20), perSecond: perSecond, room: (retain+3)*perSecond + random.IntN(2*perSecond),
 			retain: time.Duration(retain) * time.Second, atCutoff: true, billerLag: time.Duration(1+random.IntN(8)) * 100 * time.Millisecond,
 		}
+		ret.gathers, ret.leavesEvery = seed%2 == 1, int(seed/2%2)*(1+random.IntN(10))*perSecond
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := ret.drains(t); err != nil {

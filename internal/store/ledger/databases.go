@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,7 +29,12 @@ func (l *Ledger) AwaitsCut(retain, window time.Duration) bool {
 	caughtUp := func(d *wire.Database) bool {
 		return atCutoff(d) && event.Time(d.ClosedThrough) >= l.Cutoff().Window(window)
 	}
-	afterCut := func(uint64) uint64 { return l.before(l.watermark.Window(window)) }
+	afterCut := func(index uint64) uint64 {
+		if l.FirstUnsealedAt(index) < index {
+			return math.MaxUint64
+		}
+		return l.before(l.watermark.Window(window))
+	}
 	return slices.ContainsFunc(l.databases, caughtUp) && len(l.marks) > 0 && l.Keep(retain) < l.keep(retain, afterCut)
 }
 

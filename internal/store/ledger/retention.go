@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"sort"
 	"time"
@@ -30,7 +31,7 @@ func (l *Ledger) Keep(retain time.Duration) uint64 {
 func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uint64 {
 	keep := l.KeepWithoutReaders(retain)
 	for _, r := range l.readers {
-		if l.billsLateEvents(r.Owner, l.unsealedAt(r.Index)) {
+		if l.billsLateEvents(r.Owner, event.Time(l.passingAt(r.Index).GetUnsealed())) {
 			keep = min(keep, needs(r.Index))
 		} else {
 			keep = min(keep, r.Index)
@@ -42,24 +43,25 @@ func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uin
 // FirstUnsealedAt returns an entry from before the windows that were unsealed at index, or index if no host was passed there.
 // A biller at the cutoff has closed those windows. But to bill their late events it may read them again, as waiting would not have to.
 func (l *Ledger) FirstUnsealedAt(index uint64) uint64 {
-	if start := l.unsealedAt(index); start != event.Unset {
-		return l.before(start)
+	if m := l.passingAt(index); m != nil {
+		return cmp.Or(m.OpenFrom, l.before(event.Time(m.Unsealed)))
 	}
 	return index
 }
 
-// unsealedAt returns the start of the first window that was unsealed at index, or Unset if no host was passed there.
-func (l *Ledger) unsealedAt(index uint64) event.Time {
+// passingAt returns the mark that says which windows were unsealed at index, or nil if no host was passed there.
+func (l *Ledger) passingAt(index uint64) *wire.LedgerMark {
 	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > index })
 	for _, near := range l.marks[max(next-1, 0):min(next+1, len(l.marks))] {
 		if near.Unsealed != 0 {
-			return event.Time(near.Unsealed)
+			return near
 		}
 	}
-	return event.Unset
+	return nil
 }
 
 // before returns an entry that precedes every event from a time on. The ledger must have a mark.
+// For a time in an absence, that entry also precedes the whole return.
 func (l *Ledger) before(from event.Time) uint64 {
 	const lead = 10 * time.Second // by which an event can land before its time
 	after := sort.Search(len(l.marks), func(i int) bool { return event.Time(l.marks[i].Time).Add(lead) > from })
@@ -78,10 +80,15 @@ func (l *Ledger) KeepWithoutReaders(retain time.Duration) uint64 {
 	if retain < 0 {
 		keep = math.MaxUint64
 	}
+	return l.openFrom(keep)
+}
+
+// openFrom returns the first entry that has an event of an unsealed window, or limit if that is earlier.
+func (l *Ledger) openFrom(limit uint64) uint64 {
 	for _, w := range l.open {
-		keep = min(keep, w.FirstIndex)
+		limit = min(limit, w.FirstIndex)
 	}
-	return keep
+	return limit
 }
 
 // DefinedFrom returns an entry from which the log has every definition that a reader at index needs. It may be earlier than necessary, by one mark.
@@ -117,15 +124,18 @@ func (l *Ledger) Recent(first uint64, limit time.Duration) (index uint64, age ti
 	return first, 0
 }
 
-// mark also marks where the cutoff leaves the watermark or meets it again, since a return can fill a small store within markEvery.
+// mark also marks each change of Unsealed, since a return can fill a small store within markEvery.
 func (l *Ledger) mark(index uint64, window time.Duration) {
-	now, passing := int64(l.clock), l.cutoff.at != event.Unset
-	if n := len(l.marks); n > 0 && now-l.marks[n-1].Time < markEvery.Microseconds() && passing == (l.marks[n-1].Unsealed != 0) {
+	now, unsealed := int64(l.clock), int64(event.Unset)
+	if l.cutoff.at != event.Unset {
+		unsealed = int64(l.watermark.Window(window))
+	}
+	if n := len(l.marks); n > 0 && now-l.marks[n-1].Time < markEvery.Microseconds() && unsealed == l.marks[n-1].Unsealed {
 		return
 	}
-	m := &wire.LedgerMark{Index: index, Time: now}
-	if passing {
-		m.Unsealed = int64(l.watermark.Window(window))
+	m := &wire.LedgerMark{Index: index, Time: now, Unsealed: unsealed}
+	if unsealed != 0 {
+		m.OpenFrom = l.openFrom(index)
 	}
 	all := append(l.marks, m)
 	kept := all[:1]
@@ -146,7 +156,7 @@ func covering(m, next *wire.LedgerMark) *wire.LedgerMark {
 	}
 	if m.Unsealed == 0 && next.Unsealed != 0 {
 		m = proto.CloneOf(m)
-		m.Unsealed = next.Unsealed
+		m.Unsealed, m.OpenFrom = next.Unsealed, next.OpenFrom
 	}
 	return m
 }

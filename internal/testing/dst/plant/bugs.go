@@ -81,6 +81,7 @@ var bugs = []bug{
 	{"room: a biller has no time to move its position", "store/intake/cutoff.go", "now.Boot-c.jamBegan >= reportLag", "true"},
 	{"room: a thinned mark forgets that a host was passed", "store/ledger/retention.go", " && next.Unsealed != 0 {", " && false {"},
 	{"room: a part is never split again", "store/checked/check.go", "if byLoad.exceededBy(part) {", "if false {"},
+	{"room: a biller keeps the whole return", "store/ledger/retention.go", "cmp.Or(m.OpenFrom, ", "cmp.Or(0, "},
 	{"room: the cutoff goes on with no host", "store/intake/cutoff.go", "case h.Cause == cell.CauseStoreFull:", "case false:"},
 
 	// Failover.
@@ -433,7 +434,7 @@ var bugs = []bug{
 	{"cutoff: the feed leaves out an entry that only cuts", "store/feed/selection.go", " || s.Cuts != nil", ""},
 	{"cutoff: the bills move the events of incomplete windows", "agent/shipper/recovery.go", "r.closed = r.closed.Within(complete.With(r.billed))", "_ = complete"},
 	{"cutoff: a passed host takes the bills for proof of a copy", "agent/shipper/outrun.go", "passed.Promised < f.completeBefore", "passed.Promised < f.billedBefore"},
-	{"cutoff: a mark keeps no unsealed window", "store/ledger/retention.go", "m.Unsealed = int64(l.watermark.Window(window))", "m.Unsealed = int64(l.clock.Add(time.Minute))"},
+	{"cutoff: a mark keeps no unsealed window", "store/ledger/retention.go", "m.OpenFrom = l.openFrom(index)", "m.OpenFrom = index"},
 	{"cutoff: a catalog's stride passes a cut", "store/catalog/build.go", "crosses || e.Cuts != nil ||", "crosses ||"},
 
 	// Grants.
@@ -537,6 +538,7 @@ var byHand = map[string]test{
 	"room: a biller has no time to move its position":                 {"store/intake", "TestBug5108"},
 	"room: a thinned mark forgets that a host was passed":             {"store/intake", "TestBug6030"},
 	"room: a part is never split again":                               {"store/intake", "TestBug3961"},
+	"room: a biller keeps the whole return":                           {"store/intake", "TestBug5108"},
 	"room: the cutoff goes on with no host":                           {"store/intake", "TestBug3860"},
 
 	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
