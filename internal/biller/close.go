@@ -177,7 +177,10 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 	if err := c.awaitLeader(ctx, func() bool { return c.closer.Has(part) }); err != nil {
 		return err
 	}
-	fresh, repeated := c.closer.Admit(part)
+	fresh, repeated, err := c.closer.Admit(part)
+	if err != nil {
+		return err
+	}
 	if fresh != nil && fresh.Closed == nil {
 		return c.commitWindow(ctx, fresh)
 	}

@@ -133,7 +133,7 @@ func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) (*sta
 
 // historyOf lists the files that a book may still read once it has been loaded from a checkpoint.
 func historyOf(c *core.Checkpoint) []int64 {
-	return slices.DeleteFunc(c.State.Files(), func(file int64) bool { return file == c.File || file == c.Ledger })
+	return slices.DeleteFunc(c.State.Files(), func(file int64) bool { return file == c.File || file == c.Ledger || file == c.Entries })
 }
 
 // adoptIfDue has a standby take the book that the leader has saved with a close, if its own history is more to write than that book.

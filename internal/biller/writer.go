@@ -440,9 +440,7 @@ func (b *biller) announce(windows []*core.Window) {
 		for _, loss := range w.Losses {
 			b.Log.Warn("closed a window with a declared loss", "window", w.Start, "cell", loss.Cell, "producer", loss.Producer, "reason", loss.Reason)
 		}
-		if len(w.Unresolved) > 0 {
-			b.warnUnresolved(w.Start, w.Unresolved)
-		}
+		b.warnUnresolved(w)
 	}
 	if n := len(windows); n > 0 {
 		last := windows[n-1]
@@ -465,9 +463,7 @@ func (b *biller) announceParts(windows []*core.Window) (lines int) {
 		if b.OnCommitted != nil {
 			b.OnCommitted(w)
 		}
-		if len(w.Unresolved) > 0 {
-			b.warnUnresolved(w.Start, w.Unresolved)
-		}
+		b.warnUnresolved(w)
 	}
 	last := parts[len(parts)-1]
 	if b.OnClosedEarly != nil {
@@ -477,8 +473,11 @@ func (b *biller) announceParts(windows []*core.Window) (lines int) {
 	return lines
 }
 
-func (b *biller) warnUnresolved(window event.Time, all []billing.Unresolved) {
-	u := all[0]
+func (b *biller) warnUnresolved(w *core.Window) {
+	if w.UnresolvedCount() == 0 {
+		return
+	}
+	u := w.FirstUnresolved()
 	b.Log.Warn("closed a window with unresolved adjustments; `plimsoll bills --unresolved` lists them",
-		"window", window, "count", len(all), "first_reason", u.Reason, "for", u.For, "tenant", u.Tenant, "sandbox", u.Sandbox, "cell", u.Cell)
+		"window", w.Start, "count", w.UnresolvedCount(), "first_reason", u.Reason, "for", u.For, "tenant", u.Tenant, "sandbox", u.Sandbox, "cell", u.Cell)
 }

@@ -31,8 +31,9 @@ type billTables struct {
 func (s *Session) newBills(w *Write, next *head) *billTables {
 	t := &billTables{
 		windows: table{name: "windows"}, sheets: table{name: "sheets"}, adjustments: table{name: "adjustment_sheets"},
-		parts: table{name: "parts"}, unresolved: table{name: "unresolved"}, directory: &s.directory, open: s.open.clone(),
-		onSent: w.OnStaging,
+		parts: table{name: "parts"}, directory: &s.directory, open: s.open.clone(),
+		onSent:     w.OnStaging,
+		unresolved: table{name: "unresolved", columns: []string{"window_start", "number", "for_window_start", "reason", "tenant", "sandbox", "cell", "detail"}},
 	}
 	if s.db.dialect == postgres && !s.writesText {
 		t.staging, t.sheets.paged, t.adjustments.paged = s.newStaging(w.OnStaging), true, true
@@ -83,7 +84,7 @@ func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	}
 	sum := w.Tally()
 	columns := []any{start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
-		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)) + w.Early.Unresolved, int64(w.Adjustments.Len()) + w.Early.Adjustments, jsonText(w.Tallies),
+		w.Lapsed, w.Ignored, w.Unsized, int64(w.UnresolvedCount()) + w.Early.Unresolved, int64(w.Adjustments.Len()) + w.Early.Adjustments, jsonText(w.Tallies),
 		jsonText(append([]Drop{}, w.Drops...)), t.open.close(w)}
 	t.windows.add(append(columns, cutoffValues(w)...)...)
 }
@@ -93,9 +94,33 @@ func (t *billTables) addUnresolved(w *core.Window) {
 	if w.LeftOut {
 		return
 	}
-	for _, u := range w.Unresolved {
-		t.unresolved.add(int64(w.Start), t.open.unresolved[w.Start], int64(u.For), string(u.Reason), billtext.Escape(u.Tenant), billtext.Escape(u.Sandbox), u.Cell, u.Detail)
-		t.open.unresolved[w.Start]++
+	const together = 4096
+	next, number := w.UnresolvedReader(), t.open.unresolved[w.Start]
+	take := func(count int) (rows [][]any, err error) {
+		for ; len(rows) < count && err == nil; number++ {
+			var u billing.Unresolved
+			u, err = next()
+			rows = append(rows, []any{int64(w.Start), number, int64(u.For), string(u.Reason), billtext.Escape(u.Tenant), billtext.Escape(u.Sandbox), u.Cell, u.Detail})
+		}
+		return rows, err
+	}
+	count := w.UnresolvedCount()
+	if count == 0 {
+		return
+	}
+	if t.open.unresolved[w.Start] += int64(count); count == len(w.Unresolved) && count <= together { // so few need no stream, and no file
+		rows, _ := take(count)
+		t.unresolved.rows = append(t.unresolved.rows, rows...)
+		return
+	}
+	for ; count > 0; count -= together {
+		some, progress := min(count, together), int64(t.rows+len(t.unresolved.batches)) // which is above any count of pages
+		t.unresolved.batches = append(t.unresolved.batches, func() ([][]any, error) {
+			if t.onSent != nil {
+				t.onSent(progress)
+			}
+			return take(some)
+		})
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 	}
 	for _, window := range w.Windows {
 		note(window.Lives)
-		changed = changed || window.Forgetful || slices.ContainsFunc(window.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.Forgotten })
+		changed = changed || window.Forgetful || window.UnresolvedByReason()[billing.Forgotten] > 0
 	}
 	return lives, changed
 }

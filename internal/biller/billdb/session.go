@@ -44,7 +44,7 @@ type Session struct {
 	unswept     map[int64]time.Time   // when Sweep last failed to empty the bins of some files
 	early       core.SavedEarly       // when it was loaded
 	named       map[int]event.Time    // likewise: the end of the last window with names, by slot
-	unresolved  []billing.Unresolved  // likewise, as in core.Saved
+	unresolved  []core.EntryHash      // likewise, as in core.Saved
 	progress    billing.Progress      // table closed_tenants
 	lives       map[int]uint64        // that it has committed from, by slot
 	levels      map[int]int           // that it has written, by slot
@@ -132,16 +132,19 @@ func (s *Session) load(ctx context.Context, tx *transaction, unresolvedFrom even
 	return s.directory.load(ctx, tx, s.db.tenantsPerSheet(s.pin.Window()))
 }
 
-// loadUnresolved reads the entries of the windows that may be billed again.
+// loadUnresolved adds the entries from a time on. With MaxTime, it reads those of the windows that may be billed again.
 func (s *Session) loadUnresolved(ctx context.Context, q querier, from event.Time) (err error) {
 	if len(s.checkpoints) == 0 {
 		return nil
 	}
-	from = min(from, s.checkpoints[0].AsOf.Window(s.pin.Window()))
-	s.unresolved, err = all(ctx, q, selectUnresolved+" WHERE window_start >= $1", []any{int64(from)}, func(rows *sql.Rows) (billing.Unresolved, error) {
+	if from == event.MaxTime {
+		from = s.checkpoints[0].AsOf.Window(s.pin.Window())
+	}
+	found, err := all(ctx, q, selectUnresolved+" WHERE window_start >= $1", []any{int64(from)}, func(rows *sql.Rows) (core.EntryHash, error) {
 		u, _, err := scanUnresolved(rows)
-		return u.Unresolved, err
+		return core.HashOf(u.Unresolved), err
 	})
+	s.unresolved = core.JoinHashes(s.unresolved, found)
 	return err
 }
 

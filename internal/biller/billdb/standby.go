@@ -29,7 +29,7 @@ func (db *DB) Activity(ctx context.Context) (leader string, work int64, err erro
 // Follow brings a Session that has committed nothing up to date with the Leader's commits. It returns ErrOvertaken
 // if anyone else has committed, if commits have been lost, or if a file that the caller needs is no longer whole.
 func (s *Session) Follow(ctx context.Context, needed []int64) error {
-	next := &Session{db: s.db, name: s.name, lives: s.lives, levels: s.levels, directory: s.directory, followed: true}
+	next := &Session{db: s.db, name: s.name, lives: s.lives, levels: s.levels, directory: s.directory, unresolved: s.unresolved, followed: true}
 	err := s.db.transact(ctx, snapshot, func(tx *transaction) error {
 		found, err := readHead(ctx, tx)
 		if err != nil {

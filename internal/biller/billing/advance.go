@@ -207,6 +207,7 @@ func (b *Book) withWorkers(r *round, run func() error) error {
 	cached := 0
 	for _, w := range b.workers {
 		r.totals.take(w)
+		b.spillIfFull(r.totals)
 		b.SetsGiven |= w.setsGiven
 		b.finds.Reach, w.reach = earlier(b.finds.Reach, w.reach), event.Unset
 		cached += len(w.used)
@@ -215,7 +216,7 @@ func (b *Book) withWorkers(r *round, run func() error) error {
 		b.workers[i].rest()
 		return nil
 	})
-	return cmp.Or(err, r.totals.ledger.Err())
+	return cmp.Or(err, r.totals.ledger.Err(), r.totals.failure)
 }
 
 // handIn adds the worker's cache to the totals.

@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -114,7 +115,7 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 	carry := b.Carried[int64(window)]
 	carry.add(bill.Counts)
 	carry.Adjustments += int64(bill.Adjustments.Len())
-	carry.Unresolved += int64(len(bill.Unresolved))
+	carry.Unresolved += int64(bill.UnresolvedCount())
 	if carry != b.Carried[int64(window)] {
 		carried := map[int64]Carry{} // a saved State shares the old one
 		maps.Copy(carried, b.Carried)
@@ -145,6 +146,14 @@ func (b *Book) split(p *party, theirs *totals) error {
 	theirs.paidThrough = t.paidThrough
 	moveIf(theirs.listed, t.listed, func(l listing) bool { return p.bills(l.tenant) })
 	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(b.TenantNumber(u.Tenant)) })
+	if all := t.spilled; len(all.tapes) > 0 {
+		var theirErr, err error
+		theirs.spilled, theirErr = all.only(&b.room, func(e *entry) bool { return p.bills(b.TenantNumber(e.Tenant)) })
+		t.spilled, err = all.only(&b.room, func(e *entry) bool { return !p.bills(b.TenantNumber(e.Tenant)) })
+		if err = errors.Join(err, theirErr); err != nil {
+			return err
+		}
+	}
 	from, to := t, theirs
 	if !p.onlyListed { // the listed tenants are few, so only they are moved
 		t.swapUsage(theirs)

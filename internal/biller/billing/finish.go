@@ -16,11 +16,21 @@ import (
 // each stripe either in the totals or in shown.
 func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, error) {
 	const nanosPerRow, nanosPerEmpty, rowsPerOther = 50, 10, 256
-	if err := errors.Join(t.ledger.Err(), b.Sets.Err()); err != nil {
+	if err := errors.Join(t.ledger.Err(), b.Sets.Err(), t.failure); err != nil {
 		return Bill{}, err
 	}
+	var spilled SpilledUnresolved
+	if len(t.spilled.tapes) > 0 {
+		err := b.Guard.Beside(func() (err error) {
+			spilled, err = b.finishSpilled(t)
+			return err
+		})
+		if err != nil {
+			return Bill{}, err
+		}
+	}
 	t.finishListed(&b.Tenants, b.Window)
-	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved), Forgetful: b.store.Forgetting.Forgot}
+	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved), Spilled: spilled, Forgetful: b.store.Forgetting.Forgot}
 	parts := make([]stripeRows, stripes)
 	_ = b.pool.Do(stripes, nanosPerEmpty*stripes*len(t.stripes[0].lines), func(_, i int) error {
 		parts[i] = stripeRows{stripe: &t.stripes[i], tenants: &b.Tenants, window: window}
@@ -143,6 +153,8 @@ func (s *stripeRows) Complete(a lines.Account, sizes, meters []lines.Named, list
 }
 
 func compareUnresolved(a, b Unresolved) int {
-	return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox),
-		cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Detail, b.Detail))
+	if order := cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox)); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Detail, b.Detail))
 }

@@ -154,12 +154,21 @@ func byStretch(listed map[listing]int64, window time.Duration) iter.Seq2[listing
 
 // finishListed turns the amounts that have grown into one unresolved entry for each sandbox and reason.
 func (t *totals) finishListed(tenants *ident.Table[string], window time.Duration) {
-	type grown struct {
-		first  event.Time
-		amount int64
-	}
-	sums := map[Unresolved]grown{}
-	for l, amount := range byStretch(t.listed, window) {
+	sums := growths{}
+	t.addGrowths(sums, t.listed, tenants, window)
+	t.takeGrowths(sums, func(Unresolved) bool { return true })
+	t.listed = map[listing]int64{}
+}
+
+// growths has the first window and the amount of some entries, which lack their For and Detail.
+type growths map[Unresolved]struct {
+	first  event.Time
+	amount int64
+}
+
+// addGrowths takes all the listings of some sandboxes. It adds those that stand for Counts to the totals.
+func (t *totals) addGrowths(sums growths, listed map[listing]int64, tenants *ident.Table[string], window time.Duration) {
+	for l, amount := range byStretch(listed, window) {
 		if count := t.of(l.reason); count != nil {
 			*count += amount
 			continue
@@ -178,7 +187,15 @@ func (t *totals) finishListed(tenants *ident.Table[string], window time.Duration
 		sum.amount += amount
 		sums[u] = sum
 	}
+}
+
+// takeGrowths moves those that are whole to the totals.
+func (t *totals) takeGrowths(sums growths, isWhole func(Unresolved) bool) {
 	for u, sum := range sums {
+		if !isWhole(u) {
+			continue
+		}
+		delete(sums, u)
 		u.For, u.Detail = sum.first, u.Reason.Describe(sum.amount)
 		switch u.Reason {
 		case guessedEvents:
@@ -188,7 +205,6 @@ func (t *totals) finishListed(tenants *ident.Table[string], window time.Duration
 		}
 		t.unresolved[u] = true
 	}
-	t.listed = map[listing]int64{}
 }
 
 // Describe gives the Detail of an entry that has an amount: microseconds, or else a count.

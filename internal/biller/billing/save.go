@@ -39,6 +39,8 @@ type State struct {
 	DepartedBy event.Time `json:"departed_by,omitzero"`
 	// Ledger is the file of the open window's further sizes, meters and lines, or 0 if it has none.
 	Ledger int64 `json:"ledger,omitzero"`
+	// Entries is the file of the open window's unresolved entries and listings that had left memory, or 0.
+	Entries int64 `json:"entries,omitzero"`
 	// SetsGiven has the rules.SetBits that any event so far has given with a set that is not empty.
 	SetsGiven uint8 `json:"sets_given,omitzero"`
 
@@ -60,11 +62,10 @@ type State struct {
 // Files lists those that the state needs. It will never need another with a lower number than File.
 func (s *State) Files() []int64 {
 	files := []int64{s.File}
-	if s.Ledger != 0 {
-		files = append(files, s.Ledger)
-	}
-	if s.Sifting != 0 {
-		files = append(files, s.Sifting)
+	for _, file := range [...]int64{s.Ledger, s.Entries, s.Sifting} {
+		if file != 0 {
+			files = append(files, file)
+		}
 	}
 	for _, run := range s.Runs {
 		files = append(files, run.File)
@@ -89,11 +90,14 @@ func (b *Book) Snapshot() (s *Snapshot, err error) {
 	release := b.Guard.Hold()
 	err = b.payThrough(b.totals, b.unfinished(), b.AsOf, b.AsOf)
 	release()
-	if err = errors.Join(err, b.totals.ledger.Err()); err != nil {
+	if err = errors.Join(err, b.totals.ledger.Err(), b.totals.failure); err != nil {
 		return nil, err
 	}
 	s = &Snapshot{names: b.Names, totals: b.copyOfTotals()}
-	var ledger int64
+	var ledger, entries int64
+	if len(s.totals.spilled.tapes) > 0 {
+		entries = b.store.NewFile()
+	}
 	if !b.totals.ledger.IsEmpty() {
 		ledger = b.store.NewFile()
 		if s.ledger, err = b.totals.ledger.Snapshot(); err != nil {
@@ -106,7 +110,7 @@ func (b *Book) Snapshot() (s *Snapshot, err error) {
 	if s.sandboxes, err = b.store.Snapshot(); err != nil {
 		return nil, err
 	}
-	b.File, b.Ledger, b.Runs, b.Merging = s.sandboxes.File, ledger, b.store.Runs, b.store.Merging
+	b.File, b.Ledger, b.Entries, b.Runs, b.Merging = s.sandboxes.File, ledger, entries, b.store.Runs, b.store.Merging
 	s.State, s.giveBack = b.State, b.Sets.Borrow()
 	return s, nil
 }
@@ -117,8 +121,14 @@ func (s *Snapshot) Write(pool spread.Pool, pages history.Store) (written int64, 
 	defer s.giveBack()
 	defer s.sandboxes.Close()
 	totals := s.totals.append(nil, s.names)
+	if s.State.Entries != 0 {
+		if written, err = writePile(pages, s.State.Entries, s.totals.spilled); err != nil {
+			return 0, err
+		}
+	}
 	if s.totals = nil; s.ledger != nil {
-		if written, err = s.ledger.Write(pool, pages, s.State.Ledger, s.names); err != nil {
+		more, err := s.ledger.Write(pool, pages, s.State.Ledger, s.names)
+		if written += more; err != nil {
 			return 0, err
 		}
 	}
@@ -140,7 +150,7 @@ func (b *Book) Save() (saved State, written int64, err error) {
 func (b *Book) copyOfTotals() *totals {
 	const nanosPerTenant = 20
 	t := b.totals
-	twin := &totals{Counts: t.Counts, unresolved: maps.Clone(t.unresolved), listed: maps.Clone(t.listed)}
+	twin := &totals{Counts: t.Counts, unresolved: maps.Clone(t.unresolved), listed: maps.Clone(t.listed), spilled: t.spilled}
 	_ = b.pool.Do(stripes, nanosPerTenant*stripes*len(t.stripes[0].lines), func(_, i int) error {
 		twin.stripes[i].lines = slices.Clone(t.stripes[i].lines)
 		return nil
@@ -163,6 +173,11 @@ func (b *Book) Load(saved State) error {
 	}
 	if saved.Ledger != 0 {
 		if err := b.totals.ledger.Load(b.Pages, saved.Ledger, b.Names); err != nil {
+			return err
+		}
+	}
+	if saved.Entries != 0 {
+		if err := history.SomePages(b.Pages, saved.Entries, 0, history.End, b.loadEntries); err != nil {
 			return err
 		}
 	}
@@ -244,7 +259,7 @@ func (b *Book) readTotals(r *varint.Reader) {
 	}
 	for range r.UpTo(r.Len()) {
 		l := listing{readAccount(), Reason(r.Sized()), string(r.Sized())}
-		t.listed[l] = r.Int()
+		t.listed[l] += r.Int()
 	}
 }
 

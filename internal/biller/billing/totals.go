@@ -25,6 +25,8 @@ type totals struct {
 	ledger      *lines.Ledger   // the further sizes, the meters, the lines and the adjustments
 	unresolved  map[Unresolved]bool
 	listed      map[listing]int64 // see listed.go
+	spilled     pile              // more of both; see spilled.go
+	failure     error             // to spill them
 	Counts
 }
 
@@ -42,7 +44,7 @@ type tenantUsage struct {
 }
 
 func newTotals(ledger *lines.Ledger) *totals {
-	return &totals{ledger: ledger, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}}
+	return &totals{ledger: ledger, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}, spilled: pile{order: bySandbox}}
 }
 
 // add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.

@@ -103,7 +103,9 @@ func (l *Line) AppendContent(dst []byte) []byte {
 type Bill struct {
 	Lines       []Line // in no order; they include the adjustments
 	Adjustments Adjustments
-	Unresolved  []Unresolved // in order
+	// The unresolved entries are Spilled and then Unresolved, each in order.
+	Spilled    SpilledUnresolved
+	Unresolved []Unresolved
 	Counts
 	Early Earlier
 	// Forgetful says that the Book had forgotten some life. Another Book may then bill the same events with other rows.

@@ -52,7 +52,7 @@ func (c *Closer) Follow(now Saved) error {
 	c.followed = true
 	c.saved.ClosedThrough, c.saved.FirstWindow, c.saved.Early = now.ClosedThrough, now.FirstWindow, now.Early
 	c.noteSaved(&now)
-	c.disputes = slices.DeleteFunc(c.disputes, func(u billing.Unresolved) bool { return c.recorded[u] })
+	c.disputes = slices.DeleteFunc(c.disputes, c.isRecorded)
 	return nil
 }
 
@@ -84,9 +84,7 @@ func (c *Closer) knowsLessThan(other *Checkpoint) bool {
 // noteSaved takes in the parts and the unresolved entries that the database has.
 func (c *Closer) noteSaved(saved *Saved) {
 	c.book.Committed(saved.closed())
-	for _, u := range saved.Unresolved {
-		c.recorded[u] = true
-	}
+	c.recorded = JoinHashes(c.recorded, saved.Unresolved)
 	c.early = SavedEarly{Closed: saved.Early.Closed, Events: map[event.Time]uint64{}}
 	maps.Copy(c.early.Events, saved.Early.Events)
 }
@@ -130,29 +128,31 @@ func (c *Closer) closedBefore(part *Window) billing.Progress {
 
 // Admit takes a part, and returns at most one of two windows. The driver must commit fresh, which has the rows that
 // the database lacks. The database has all of repeated, from these very events, but may lack the events' names.
-func (c *Closer) Admit(part *Window) (fresh, repeated *Window) {
+func (c *Closer) Admit(part *Window) (fresh, repeated *Window, err error) {
 	defer func() { part.source = nil }()
 	has := c.Has(part)
-	adjustments, unresolved := part.Adjustments.Len(), len(part.Unresolved)+len(c.disputes)
-	c.dropCommitted(part)
+	adjustments, unresolved := part.Adjustments.Len(), part.UnresolvedCount()+len(c.disputes)
+	if err := c.dropCommitted(part); err != nil {
+		return nil, nil, err
+	}
 	part.Early.Adjustments += int64(adjustments - part.Adjustments.Len())
-	part.Early.Unresolved += int64(unresolved - len(part.Unresolved) - len(c.disputes))
+	part.Early.Unresolved += int64(unresolved - part.UnresolvedCount() - len(c.disputes))
 	switch {
 	case part.End <= c.saved.ClosedThrough:
 		if !c.repeatsWindow(part) {
-			return nil, nil
+			return nil, nil, nil
 		}
 	case part.Start < c.From:
-		return &Window{Start: part.Start, End: part.End, LeftOut: true}, nil
+		return &Window{Start: part.Start, End: part.End, LeftOut: true}, nil, nil
 	case part.Closed != nil:
 		c.countEarlyPart(part, !has)
 	default:
 		c.countLastPart(part)
 	}
 	if has {
-		return nil, part
+		return nil, part, nil
 	}
-	return part, nil
+	return part, nil, nil
 }
 
 // repeatsWindow reports whether a part is the last of a closed window, and has the events that the window was closed with.
@@ -185,10 +185,10 @@ func (c *Closer) countLastPart(part *Window) {
 }
 
 // dropCommitted leaves out the tenants whose rows an earlier run or another biller has committed.
-func (c *Closer) dropCommitted(w *Window) {
+func (c *Closer) dropCommitted(w *Window) error {
 	closed := c.saved.closed()
 	if closed.Through < w.End {
-		return
+		return nil
 	}
 	var lacking []billing.Line // a copy, since a preview may be reading the Book's
 	for i := range w.Lines {
@@ -198,7 +198,7 @@ func (c *Closer) dropCommitted(w *Window) {
 	}
 	w.Lines = lacking
 	w.Adjustments.Drop(func(tenant string) bool { return closed.Of(tenant) >= w.End })
-	w.Unresolved = slices.DeleteFunc(w.Unresolved, func(u billing.Unresolved) bool {
+	return w.DropUnresolved(func(u billing.Unresolved) bool {
 		committed := closed.Of(u.Tenant) >= w.End
 		if committed {
 			c.carry(u)
@@ -231,12 +231,10 @@ func (c *Closer) noteSeqs(w *Window, s *Sealed, isNew bool) {
 	}
 }
 
-// carry leaves for the next window those entries of a closed one that the database lacks. A restart bills
+// carry leaves for the next window an entry of a closed one, if the database lacks it. A restart bills
 // closed windows again, and the cells may by then have dropped what the first run read.
-func (c *Closer) carry(entries ...billing.Unresolved) {
-	for _, u := range entries {
-		if _, carried := c.carried[u]; !carried && !c.recorded[u] {
-			c.carried[u], c.disputes = c.book.AsOf, append(c.disputes, u)
-		}
+func (c *Closer) carry(u billing.Unresolved) {
+	if _, carried := c.carried[u]; !carried && !c.isRecorded(u) {
+		c.carried[u], c.disputes = c.book.AsOf, append(c.disputes, u)
 	}
 }

@@ -33,7 +33,7 @@ type Closer struct {
 	leasing   []int
 	unproven  map[int]Unproven
 
-	recorded     map[billing.Unresolved]bool       // those of Saved
+	recorded     []EntryHash                       // those of Saved
 	carried      map[billing.Unresolved]event.Time // those that carry has taken, with how far the book had come
 	followed     bool                              // whether Follow has taken in windows or parts that another biller committed
 	savedByOther event.Time                        // how far the book has come that another biller has saved since this one was loaded, or Unset

@@ -57,7 +57,7 @@ type Saved struct {
 	Rewound *Checkpoint
 	Early   SavedEarly
 	// Unresolved has the entries of the closed windows and parts, from the checkpoint's window on.
-	Unresolved []billing.Unresolved
+	Unresolved []EntryHash
 	Recoveries map[int]Recovery // by slot, as the committed windows and parts had them
 	LastFile   int64            // no page has a higher file
 }
@@ -173,7 +173,7 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 		return nil, nil, fmt.Errorf("the database has left out the windows before %v; give --from that time or a later one, or use a new --db", saved.ClosedThrough)
 	}
 	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
-	c.seqs, c.recorded = make([]Seqs, config.Cells), map[billing.Unresolved]bool{}
+	c.seqs = make([]Seqs, config.Cells)
 	c.carried = map[billing.Unresolved]event.Time{}
 	c.noteSaved(&saved)
 	if saved.Checkpoint != nil {

@@ -149,7 +149,7 @@ func (c *Closer) checkProven(w *Window, slot int, billed map[event.Time]event.Ta
 		switch {
 		case read == manifest || start < c.From || c.tenure(slot).Dropped():
 		case slices.ContainsFunc(w.source.recovered[slot], func(closed billing.Progress) bool { return start < closed.Through }):
-			if u := resealed(start, c.Names[slot], read, manifest); !c.recorded[u] {
+			if u := resealed(start, c.Names[slot], read, manifest); !c.isRecorded(u) {
 				c.dispute(u)
 			}
 		default:

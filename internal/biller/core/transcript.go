@@ -234,7 +234,13 @@ func (c *Closer) closeAgain(start event.Time) error {
 	if err != nil {
 		return err
 	}
-	c.carry(bill.Unresolved...)
+	for next, n := bill.UnresolvedReader(), bill.UnresolvedCount(); n > 0; n-- {
+		u, err := next()
+		if err != nil {
+			return err
+		}
+		c.carry(u)
+	}
 	billed, err := c.Billed(start, start+1) // nothing, if the window was left out
 	for _, w := range billed {
 		if !slices.Equal(w.Tallies, c.tallies[:len(w.Tallies)]) {

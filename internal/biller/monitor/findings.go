@@ -27,8 +27,8 @@ func (m *Monitor) Committed(w *core.Window) {
 	if f.unresolved == nil {
 		f.unresolved = map[billing.Reason]int{}
 	}
-	for _, u := range w.Unresolved {
-		f.unresolved[u.Reason]++
+	for reason, count := range w.UnresolvedByReason() {
+		f.unresolved[reason] += count
 		f.unresolvedAt = now
 	}
 	if w.Closed != nil { // the whole window brings the losses and the counts

@@ -21,6 +21,9 @@ type Tape struct {
 // NewTape returns one that shares the memory of the window's Lists.
 func (c Closing) NewTape() *Tape { return &Tape{run: run{shelf: c.shelf}} }
 
+// NewTape returns one with a scratch file of its own, unless it stays short.
+func (r *Room) NewTape() *Tape { return &Tape{run: run{shelf: r.newShelf(chunkBytes)}} }
+
 // Detach may be called on the List that Rows.Complete has just been given. It takes a short one out of its run, so that a Tape
 // can have it beside its record. Otherwise a Tape that is in another order than the run would read a chunk for each List.
 func (l List) Detach() List {

@@ -160,7 +160,13 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 		b.awaited = outcome.Part
 		return nil
 	}
-	fresh, _ := b.Admit(outcome.Part)
+	fresh, _, err := b.Admit(outcome.Part)
+	if err == nil && fresh != nil {
+		err = readSpilled(&fresh.Bill)
+	}
+	if err != nil {
+		return err
+	}
 	if last := b.db.last(); b.standsBy && b.db.Adopts != nil && b.MayAdopt(last) && b.db.Adopts() {
 		if err := b.Adopt(last); err != nil {
 			return err
@@ -175,6 +181,18 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 	if err == nil && b.db.SavesAtClose && fresh != nil && fresh.Closed == nil {
 		return b.Save()
 	}
+	return err
+}
+
+// readSpilled leaves a bill all its unresolved entries in memory.
+func readSpilled(bill *billing.Bill) (err error) {
+	var all []billing.Unresolved
+	for next := bill.UnresolvedReader(); len(all) < bill.UnresolvedCount() && err == nil; {
+		var u billing.Unresolved
+		u, err = next()
+		all = append(all, u)
+	}
+	bill.Spilled, bill.Unresolved = billing.SpilledUnresolved{}, all
 	return err
 }
 
@@ -290,7 +308,9 @@ func (db *DB) saved() core.Saved {
 		saved.Checkpoint = db.Checkpoints[len(db.Checkpoints)-1]
 		for _, w := range slices.Concat(db.Windows, db.Parts) {
 			if w.End > saved.Checkpoint.AsOf || db.spared != nil {
-				saved.Unresolved = append(saved.Unresolved, w.Unresolved...)
+				for _, u := range w.Unresolved {
+					saved.Unresolved = append(saved.Unresolved, core.HashOf(u))
+				}
 			}
 		}
 	}

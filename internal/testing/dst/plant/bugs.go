@@ -91,6 +91,9 @@ var bugs = []bug{
 
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
+	{"spilled: a restart forgets the entries", "biller/billing/save.go", "if saved.Entries != 0 {", "if false {"},
+	{"spilled: a sandbox is finished in two halves", "biller/billing/spilled.go", " && bySandbox(e, &last) != 0", " && bySandbox(e, &last) < 2"},
+
 	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State = saved", "b.State, b.SetsGiven = saved, 0"},
 	{"lines: a renew with other dimensions joins its step", "biller/billing/rules/step.go", " && t.Sets == u.Sets", ""},
 	{"lines: a late change leaves renews their dimensions", "biller/billing/rules/stays.go", "given.Sets, given.Given = Sets{}, given.Given&^SetBits", ""},
