@@ -39,7 +39,7 @@ func (b *biller) askWhile(ctx context.Context, request func(context.Context) err
 		if late {
 			limit *= 2 // with no end, as an upgrade is one request
 		}
-		if pause == firstPause || pause == longestPause {
+		if late || pause == firstPause || pause == longestPause {
 			b.Log.Warn("the billing database has failed; trying again", "error", err)
 		}
 		clock.Sleep(ctx, pause)

@@ -221,6 +221,7 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 	})
 	asking.Go(func() { b.db.WatchPrimary(ctx, b.Log) })
 	asking.Go(func() { b.db.EndStopped(ctx, billdb.StoppedFor, b.Log) })
+	asking.Go(func() { b.watchWaits(ctx) })
 	b.roll = rollCall{answers: make(chan named, len(sources)), began: time.Now()}
 	for _, s := range sources {
 		b.roll.silent = append(b.roll.silent, s.Cell())

@@ -35,7 +35,6 @@ type folding struct {
 	handedAt      time.Time  // when a slice was last queued
 	returnedAt    time.Time  // when a host's backlog was last seen
 	drainedAt     time.Time  // when a fold last found few pages waiting
-	quietFrom     time.Time  // when the lowest watermark last rose, or a stall was last logged
 }
 
 // feed is the pages that a cell's reader has queued.
@@ -47,7 +46,7 @@ type feed struct {
 
 func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since event.Time) *folding {
 	s := &folding{pass: p, Intake: intake, base: base, since: since, pacer: pacer{window: p.window}, lives: make([]uint64, len(p.pin.Cells))}
-	s.drainedAt, s.quietFrom = time.Now(), time.Now()
+	s.drainedAt = time.Now()
 	for range p.pin.Cells {
 		s.feeds = append(s.feeds, &feed{room: semaphore.NewWeighted(p.queuedEvents()), pages: make(chan *reader.Page, queuedPages)})
 	}
@@ -196,13 +195,10 @@ func (s *folding) advertiseOpening(i int, first *reader.Page) {
 	s.advertise(i, cursor)
 }
 
-// report tells of a rise of the lowest watermark, or of its stall.
+// report tells of a rise of the lowest watermark.
 func (s *folding) report() {
-	const stallLogInterval = time.Minute
-	low, now := s.Low(), time.Now()
-	if s.low.Swap(int64(low)) < int64(low) {
-		s.quietFrom = now
-	}
+	low := s.Low()
+	s.low.Store(int64(low))
 	s.copier.then(func() { s.recorder.Reach(low, s.lives) })
 	s.latest.Store(int64(s.Latest()))
 	if watermark := s.LowWatermark(); watermark > s.watermark {
@@ -217,16 +213,6 @@ func (s *folding) report() {
 	}
 	if s.ByTenant && s.OnFrontier != nil {
 		s.OnFrontier(s.FinalThrough())
-	}
-	if now.Sub(s.quietFrom) > stallLogInterval {
-		s.quietFrom = now
-		for i, c := range s.pin.Cells {
-			if !s.feeds[i].opened && !c.Dropped() {
-				s.Log.Warn("waiting for a cell that has yet to answer", "cell", c.Name)
-			} else if s.LowOf(i) == low {
-				s.Log.Warn("waiting for a cell's watermark; `plimsoll status` says why", "cell", c.Name, "watermark", s.Watermark(i))
-			}
-		}
 	}
 }
 

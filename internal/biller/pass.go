@@ -241,6 +241,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		stages.Go(func() { p.keepTails(reading, w) })
 		stages.Go(func() { p.watchRoom(reading, w) })
 		stages.Go(func() { p.watchProof(reading) })
+		stages.Go(func() { p.watchStall(reading, intake) })
 		stages.Go(func() { p.makeSubtotals(reading) })
 		stages.Go(func() { p.paceBacklogs(reading, w, intake) })
 		stages.Go(func() {

@@ -249,9 +249,11 @@ func TestBug6063ABillerBlamesNoCellForItsOwnLoading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, config := shortLives(), tempDB(t)
 		config.Log = slog.New(stages{Handler: slog.DiscardHandler, load: 100 * time.Second, over: new(atomic.Bool)})
-		m := startMember(t, config, h, minute(3))
+		cells := cellsOf(h, 1)
+		cells[0].watermark = minute(3)
+		m := startOnCells(t, config, cells, minute(3))
 		for _, warns := range []bool{false, true} {
-			if time.Sleep(2 * time.Minute); m.hasLogged("waiting for a cell") != warns || m.hasLogged("watermark=1970") {
+			if time.Sleep(2 * time.Minute); m.hasLogged("level=WARN") != warns || m.hasLogged("watermark=1970") {
 				t.Errorf("it should warn: %v, and %s", warns, m.story())
 			}
 		}

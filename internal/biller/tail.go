@@ -221,6 +221,13 @@ func (t *tail) folded(pages int, reach cell.Cursor) {
 	t.reach, t.heardAt, t.unfolded = reach, time.Now(), t.unfolded-pages
 }
 
+// hasUnfolded reports whether pages of the cell wait for the biller.
+func (t *tail) hasUnfolded() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.unfolded > 0
+}
+
 // hasFallenSilent reports whether the cell has, with batches that takeIfSilent has not returned.
 func (t *tail) hasFallenSilent() bool {
 	t.mu.Lock()

@@ -268,13 +268,13 @@ func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
 		case failure != nil:
 			err = failure
 		case needsStreams:
-			err = w.ask(ctx, w.session.Touch)
+			err = w.askWithRoom(ctx, w.session.Touch)
 		case writes && (!sweep || time.Now().Before(w.overdueAt)):
 			err = w.write(ctx, &write, unnamed)
 		case finished && !writes:
 			return errFinished
 		default:
-			err = w.ask(ctx, w.session.Sweep)
+			err = w.askWithRoom(ctx, w.session.Sweep)
 			w.overdueAt = time.Now().Add(time.Second)
 		}
 		if err != nil {
@@ -283,8 +283,12 @@ func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
 	}
 }
 
-func (w *writer) sweepDue() bool {
+func (w *writer) spare() {
 	w.session.Spare(slices.Concat(w.inherited, w.vigil.View().Needed, w.transcriptFiles()))
+}
+
+func (w *writer) sweepDue() bool {
+	w.spare()
 	files := len(w.session.Garbage())
 	if files == 0 {
 		w.sweptAt, w.overdueAt = time.Now(), time.Now().Add(sweepOverdue)
@@ -362,11 +366,11 @@ func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core
 	} else {
 		write.Checkpoint = w.checkpointAfter(len(write.Windows))
 	}
-	write.Await = untimed(w.awaitPages(write.Checkpoint))
+	write.Await = untimed(w.makingRoom(w.awaitPages(write.Checkpoint)))
 	var furthest atomic.Int64 // of any try, so that a commit which fails again and again is no progress
 	base, began := w.session.Base(), time.Now()
 	_ = w.update(ctx, nil, func() { w.closing = len(write.Windows) > 0 })
-	err = w.ask(ctx, func(ctx context.Context) error {
+	err = w.askWithRoom(ctx, func(ctx context.Context) error {
 		if len(write.Windows) > 0 {
 			w.renumber(ctx, write)
 		}

@@ -356,3 +356,33 @@ func TestPagesAreCutToFitTheServersBlocks(t *testing.T) {
 		t.Errorf("the wide row is read as %d, or was not too long to cut", len(posted))
 	}
 }
+
+// The commit waits for a lock, and the server gives up on it. Each try has another number.
+func TestBug5905ACommitThatIsTriedAgainStagesNothingMore(t *testing.T) {
+	admin, url := billingtest.Postgres(t)
+	testkit.Must(admin.Exec(t.Context(), "CREATE SCHEMA retried"))
+	write, adjusted := hour(1, rowsWithLines(1500, 5)...), rowsWithLines(3, 4)
+	write.Windows[0].Adjustments = billing.NewAdjustments(billing.Adjustment{For: billingtest.Start, Line: adjusted[0]}, billing.Adjustment{For: billingtest.Start, Line: adjusted[1]})
+	once, db := openNew(t, url), openNew(t, url+"&search_path=retried&lock_timeout=50")
+	plain, session := load(t, once), load(t, db)
+	index := testkit.Must(db.sql.BeginTx(t.Context(), nil))
+	testkit.Must(index.Exec("LOCK TABLE windows IN SHARE MODE"))
+	for try := range int64(3) {
+		session.NumberFrom(try << 40)
+		if err := session.Write(t.Context(), write); err == nil {
+			t.Fatal("it was committed")
+		}
+	}
+	testkit.Check(t, index.Rollback())
+	var batches int
+	testkit.Check(t, db.sql.QueryRow("SELECT count(DISTINCT batch) FROM bill_pages").Scan(&batches))
+	for _, s := range []*Session{plain, session} {
+		s.NumberFrom(1 << 50)
+		testkit.Check(t, s.Write(t.Context(), write))
+	}
+	testkit.Check(t, db.Check(t.Context()))
+	tenant := adjusted[0].Tenant
+	if got := slices.Concat(listed(t, db, tenant), streamed(t, db)); batches != 1 || !slices.Equal(got, slices.Concat(listed(t, once, tenant), streamed(t, once))) {
+		t.Errorf("three tries left %d batches, and the bill has %d lines", batches, len(got))
+	}
+}

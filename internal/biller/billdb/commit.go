@@ -51,10 +51,13 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	newRuns, runRows := s.newRuns(w.Names)
 	recoveries := s.newRecoveries(w.Windows)
 	lastLives, rebased := s.rebases(w)
-	if err := bills.staging.write(ctx); err != nil {
-		bills.staging.drop(ctx)
-		return err
+	if !bills.staging.takeOver(s.staged) {
+		if err := bills.staging.write(ctx); err != nil {
+			bills.staging.drop(ctx)
+			return err
+		}
 	}
+	s.staged = bills.staging
 	if w.Staged = time.Now(); w.Await != nil {
 		if err := w.Await(ctx); err != nil {
 			return err
@@ -113,11 +116,12 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	})
 	if errors.Is(err, errUnstaged) {
 		bills.staging.drop(ctx)
+		s.staged = nil
 	}
 	if err != nil {
 		return err
 	}
-	s.open = bills.open
+	s.open, s.staged = bills.open, nil
 	s.directory.finish()
 	s.checkpoints, s.lastLives = kept, lastLives
 	maps.Copy(s.lives, lives)

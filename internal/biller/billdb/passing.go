@@ -38,13 +38,17 @@ type bin struct {
 
 type bins [schema.Bins]bin
 
+// droppedFile is the file of a bin that has been dropped. It is garbage, so a Sweep makes that bin again.
+const droppedFile = 1
+
 // loadBins reads which file each has.
 func (s *Session) loadBins(ctx context.Context, q querier) error {
-	const query = "SELECT coalesce((SELECT min(file) FROM passing_pages WHERE bin = number), 0) FROM generate_series(0, $1) AS number ORDER BY number"
+	const query = `SELECT CASE WHEN to_regclass('passing_pages_' || number) IS NULL THEN $2 ELSE coalesce((SELECT min(file) FROM passing_pages WHERE bin = number), 0) END
+		FROM generate_series(0, $1) AS number ORDER BY number`
 	if !s.db.hasPages(s.db.format()) {
 		return nil
 	}
-	files, err := all(ctx, q, query, []any{schema.Bins - 1}, scanOne[int64])
+	files, err := all(ctx, q, query, []any{schema.Bins - 1, droppedFile}, scanOne[int64])
 	for number, file := range files {
 		if s.bins[number].file = file; file != 0 {
 			s.noteFile(file)
@@ -100,20 +104,33 @@ func (s *Streams) free(files []int64) {
 	}
 }
 
-// emptyBins empties those of a file, and reports whether it could. It waits for no reader, such as a backup. TRUNCATE hides
-// rows even from earlier snapshots, so it also cannot while a snapshot is older than the last checkpoint.
-func (s *Streams) emptyBins(ctx context.Context, tx *transaction, file int64) (emptied bool, err error) {
-	const empty = `DO $$ BEGIN
-		LOCK TABLE %[1]s NOWAIT;
+// unlessRead returns a block that locks a table and makes a statement, unless a reader such as a backup is in the way. Emptying a
+// bin hides rows even from earlier snapshots, so it also does nothing while a snapshot is older than the last checkpoint.
+func unlessRead(table, statement string) string {
+	return fmt.Sprintf(`DO $$ BEGIN
+		LOCK TABLE %s NOWAIT;
 		IF NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
-			AND age(backend_xmin) >= (SELECT min(age(xmin)) FROM checkpoints)) THEN TRUNCATE %[1]s; END IF;
-		EXCEPTION WHEN lock_not_available THEN END $$`
+			AND age(backend_xmin) >= (SELECT min(age(xmin)) FROM checkpoints)) THEN %s; END IF;
+		EXCEPTION WHEN lock_not_available THEN END $$`, table, statement)
+}
+
+// emptyBins empties those of a file, and reports whether it could. It makes again one that has been dropped.
+func (s *Streams) emptyBins(ctx context.Context, tx *transaction, file int64) (emptied bool, err error) {
 	numbers, emptied := s.doom(file)
 	for i := 0; i < len(numbers) && emptied && err == nil; i++ {
-		name := schema.Bin(numbers[i])
-		if err = tx.send(ctx, fmt.Sprintf(empty, name)); err == nil {
-			err = tx.QueryRowContext(ctx, "SELECT NOT EXISTS (SELECT FROM "+name+")").Scan(&emptied)
+		name, exists := schema.Bin(numbers[i]), false
+		if err := tx.QueryRowContext(ctx, "SELECT to_regclass($1) IS NOT NULL", name).Scan(&exists); err != nil {
+			return false, err
 		}
+		statements, isEmpty := []string{unlessRead(name, "TRUNCATE "+name)}, "SELECT NOT EXISTS (SELECT FROM "+name+")"
+		if !exists {
+			statements = []string{schema.NoteRights, unlessRead("passing_pages", schema.CreateBin(numbers[i])), schema.KeepRights}
+			isEmpty = "SELECT to_regclass('" + name + "') IS NOT NULL"
+		}
+		for _, statement := range statements {
+			_ = tx.send(ctx, statement) // the query fails too
+		}
+		err = tx.QueryRowContext(ctx, isEmpty).Scan(&emptied)
 	}
 	return emptied, err
 }

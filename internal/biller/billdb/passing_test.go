@@ -105,3 +105,48 @@ func TestNoBinIsEmptiedUnderABackup(t *testing.T) {
 		}
 	}
 }
+
+func TestBug5903GarbageBinsAreEmptiedWithinAWriteAndOnlyByTheLeader(t *testing.T) {
+	s := newSaver(t)
+	for range 3 {
+		s.save()
+	}
+	write := hour(int(s.file) + 1)
+	write.Pages, write.Checkpoint, write.Await = nil, nil, s.EmptyGarbageBins
+	if testkit.Check(t, s.Write(t.Context(), write)); !slices.Equal(s.binned(), []int64{s.file}) {
+		t.Errorf("the bins have %v", s.binned())
+	}
+	s.file++
+	s.save()
+	had := s.binned()
+	testkit.Check(t, testkit.Must(s.db.Load(t.Context())).Touch(t.Context()))
+	if err := s.EmptyGarbageBins(t.Context()); err == nil || !slices.Equal(s.binned(), had) {
+		t.Errorf("an overtaken session leaves %v of %v: %v", s.binned(), had, err)
+	}
+}
+
+// The biller that drops a bin may die before it makes that again. A successor may have loaded before the drop, or after it.
+func TestBug5903ADroppedBinIsMadeAgainWithItsRights(t *testing.T) {
+	s := newSaver(t)
+	testkit.Must(s.db.sql.Exec("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC"))
+	for _, reloads := range []bool{false, true} {
+		count := func() (bins int) {
+			const readable = "SELECT count(*) FROM pg_class WHERE relispartition AND relkind = 'r' AND has_table_privilege('public', oid, 'SELECT')"
+			testkit.Check(t, s.db.sql.QueryRow(readable).Scan(&bins))
+			return bins
+		}
+		s.save()
+		s.save()
+		if testkit.Check(t, s.dropBins(t.Context(), s.file-1)); count() != schema.Bins-1 {
+			t.Fatalf("%d bins are left", count())
+		}
+		if reloads {
+			s.Session = testkit.Must(s.db.Load(t.Context()))
+			testkit.Check(t, s.Touch(t.Context()))
+		}
+		s.save()
+		if s.sweep(); count() != schema.Bins || !slices.Equal(s.binned(), []int64{s.file}) {
+			t.Errorf("%d bins have %v", count(), s.binned())
+		}
+	}
+}

@@ -45,6 +45,7 @@ type Session struct {
 	early       core.SavedEarly       // when it was loaded
 	named       map[int]event.Time    // likewise: the end of the last window with names, by slot
 	unresolved  []core.EntryHash      // likewise, as in core.Saved
+	staged      *staging              // by a Write that has failed, or nil
 	progress    billing.Progress      // table closed_tenants
 	lives       map[int]uint64        // that it has committed from, by slot
 	levels      map[int]int           // that it has written, by slot

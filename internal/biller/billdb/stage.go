@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,8 +20,8 @@ import (
 )
 
 // One PostgreSQL session takes data on one core. So a commit's pages are staged: several sessions write them before its
-// transaction begins, and none waits for a sync, since the commit's own covers all that is before it in the server's log. Each try has
-// a random batch number, and nobody sees a batch until the commit adds it to table line_batches.
+// transaction begins, and none waits for a sync, since the commit's own covers all that is before it in the server's log. They have
+// a random batch number, and nobody sees a batch until the commit adds it to table line_batches. A commit that is tried again keeps its batch.
 //
 // A commit deletes the other batches of its windows. None can come after that, since pages stay only if the head is still the one that their Session knows.
 const (
@@ -36,6 +37,7 @@ var errUnstaged = errors.New("it lacks pages that were just written for a window
 type staging struct {
 	db          *DB
 	batch       int64
+	windows     []*core.Window
 	after       int64         // the number of the last commit
 	sheets      []stagedSheet // of rows
 	taken       atomic.Int64  // of those, by the sessions
@@ -78,6 +80,7 @@ func (s *staging) isEmpty() bool { return s == nil || len(s.starts) == 0 }
 // add plans the pages of a window, whose rows have been dealt and have so many lines each. It gives table sheets its rows.
 func (s *staging) add(w *core.Window, rows dealt, lines []int32, t *billTables) {
 	start, first := int64(w.Start), len(s.sheets)
+	s.windows = append(s.windows, w)
 	for number := range rows.ends {
 		if own := rows.onSheet(number); len(own) > 0 {
 			total := 0
@@ -108,6 +111,28 @@ func (s *staging) addAdjustmentSheet(w *adjustingWindow, adjusted event.Time, sh
 	s.adjustments.add(int64(w.Start), int64(adjusted), w.sheets, w.commitNumber, "", sheet.first, sheet.last)
 	w.sheets++
 	return -w.sheets
+}
+
+// takeOver takes the place of write, if an earlier try has staged the same windows, and reports whether one has. That may be nil.
+// Only the commit's number differs, and no page has that.
+func (s *staging) takeOver(earlier *staging) bool {
+	if s.isEmpty() || earlier == nil || earlier.after != s.after || !slices.Equal(earlier.windows, s.windows) {
+		return false
+	}
+	s.batch = earlier.batch
+	s.pages.Store(earlier.pages.Load())
+	s.fragments.Store(earlier.fragments.Load())
+	numbers := map[any]any{} // of the commits, by window
+	for _, row := range s.batches.rows {
+		numbers[row[0]], row[2] = row[1], s.batch
+	}
+	if earlier.adjustments != nil {
+		s.adjustments.rows = earlier.adjustments.rows
+		for _, row := range s.adjustments.rows {
+			row[3] = numbers[row[0]]
+		}
+	}
+	return true
 }
 
 // write stages the pages. Each session takes the next sheet when it is ready for one.

@@ -17,6 +17,7 @@ type search struct {
 	step   rules.Step
 	places []event.Time
 	marks  []rules.Marks // in step with places
+	from   event.Time    // the events with earlier places are not read from the cell
 
 	sighted []rules.Sighting // the last of its events, as its trail or its cell has them
 
@@ -25,18 +26,38 @@ type search struct {
 	assumed  bool
 }
 
-// since is the place of the first event that the search is for.
-func (s *search) since() event.Time {
-	if s.forLabel {
-		return s.step.Last()
+// peelCount is how many renews to take off the end of the step: a few at first, and more each time that its visitor comes back.
+func (s *search) peelCount() int {
+	const firstPeel = 4 * rules.ShownRenews
+	count := int(s.step.Renews) + 1
+	if s.step.Peelable() {
+		count = min(count, firstPeel<<min(2*s.peelings, 32))
 	}
-	return s.step.Place
+	return count
+}
+
+// since is the place from which on to read the cell. A step may be months long, so that is about peelCount renews before the late event.
+func (s *search) since() event.Time {
+	count := s.peelCount()
+	switch {
+	case s.forLabel:
+		return s.step.Last()
+	case count > int(s.step.Renews):
+		return s.step.Place
+	}
+	late, interval := s.step.Until, (s.step.Until-s.step.Place)/event.Time(s.step.Renews)+1
+	for i := range s.arrivals {
+		if a := &s.arrivals[i]; !isWithin(&a.Step, &s.step) {
+			late = min(late, a.Place)
+		}
+	}
+	return max(late-event.Time(count)*interval, s.step.Place)
 }
 
 // see takes the next event of the step's sandbox and journal, and reports whether that ends a search for a label.
 func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *event.Shape, level int) bool {
 	if !s.forLabel {
-		if s.step.Seq <= seq && seq <= s.step.LastSeq {
+		if s.step.Seq <= seq && seq <= s.step.LastSeq && (place >= s.from || s.from == s.step.Place) {
 			s.places, s.marks = append(s.places, place), append(s.marks, rules.RereadMarks(kind, shape, level))
 			s.sighted = append(s.sighted, rules.Sighting{Seq: seq, Place: place})
 		}
@@ -59,7 +80,8 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 			continue
 		}
 		for _, s := range v.inexact {
-			all = append(all, &search{visitor: v, step: s, forLabel: s.MayBeAssumed(b.unlabelled(r))})
+			next := &search{visitor: v, step: s, forLabel: s.MayBeAssumed(b.unlabelled(r))}
+			next.from, all = next.since(), append(all, next)
 		}
 	}
 	byCell := make([][]*search, b.Cells)
@@ -79,7 +101,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	for _, s := range slices.Concat(byCell...) {
-		if b.keepFind(r, s); !s.hasAll() && s.peel() { // retention has dropped the start of a long step, which the bill may not need
+		if b.keepFind(r, s); !s.hasAll() && (s.peel() || !s.forLabel && s.from > s.step.Place) { // the bill may not need the step's start
 			continue
 		}
 		if !s.apply() && r.window >= b.Since && (s.amend == nil || s.step.Last()+s.step.Reach() > b.Since) {
@@ -105,18 +127,15 @@ func isWithin(part, whole *rules.Step) bool {
 }
 
 // searchTrails takes apart the steps whose events the trails or the loaded finds have, and returns the other searches. A late event is
-// mostly placed near a step's end, so it peels off a few renews at first, and more each time that a visitor comes back.
+// mostly placed near a step's end, so it peels off only peelCount renews.
 func (b *Book) searchTrails(r *round, searches []*search) (left []*search) {
-	const perTask, nanosPerSearch, firstPeel = 256, 20_000, 4 * rules.ShownRenews
+	const perTask, nanosPerSearch = 256, 20_000
 	slices.SortStableFunc(searches, func(s, t *search) int { return cmp.Compare(s.step.Host, t.step.Host) })
 	tasks := slices.Collect(slices.Chunk(searches, perTask))
 	_ = b.pool.Do(len(tasks), len(searches)*nanosPerSearch, func(_, i int) error {
 		reader := trail.Reader{Log: b.trails}
 		for _, s := range tasks[i] {
-			count := int(s.step.Renews) + 1
-			if s.step.Peelable() {
-				count = min(count, firstPeel<<min(2*s.peelings, 32))
-			}
+			count := s.peelCount()
 			if b.trails != nil {
 				s.sighted, s.marks = reader.Last(trail.Journal{Host: s.step.Host, Epoch: s.step.Epoch}, s.step.LastSeq, count)
 			}
@@ -191,7 +210,7 @@ func (b *Book) search(cell int, searches []*search) error {
 		name := journalName{event.Producer{Host: b.Hosts.Value(s.step.Host).Name, Epoch: s.step.Epoch}, b.Tenants.Value(s.Tenant), s.Name()}
 		byName[name] = append(byName[name], s)
 		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
-		if since = min(since, s.since()); s.forLabel {
+		if since = min(since, s.from); s.forLabel {
 			labelsLeft[name.Producer]++
 		}
 		filter = filter.widen(Filter{Host: name.Host, Tenant: name.tenant, Sandbox: name.sandbox}, i == 0)

@@ -44,3 +44,39 @@ func TestBug3500ALateStopAfterALargeLiveBatchReadsNoCell(t *testing.T) {
 		t.Errorf("got %s, want %s", billingtest.Text(got), billingtest.Text(want))
 	}
 }
+
+// The Book has no trail, as after a restart. The renews are a second apart, but for a pause, which makes the first readings too short.
+func TestBug5906ALateStopReadsOnlyTheEndOfALongStep(t *testing.T) {
+	const renews, late = 3000, 4500 * time.Millisecond
+	for pause, most := range map[time.Duration]time.Duration{0: 20 * time.Second, 100 * time.Second: 10 * time.Minute} {
+		start, j := billingtest.Start.Window(time.Hour), billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}
+		e := event.Event{Type: event.Claim, Tenant: "t", Sandbox: "s", Time: start, Values: []event.Value{{Name: event.LeaseMS, Amount: 200_000}}}
+		for n := range renews {
+			j.Events = append(j.Events, e)
+			if e.Type, e.Time = event.Renew, e.Time.Add(time.Second); n == renews-7 {
+				e.Time = e.Time.Add(pause)
+			}
+		}
+		end, earliest := start.Add(time.Hour), event.MaxTime
+		j.Events = append(j.Events, event.Event{Type: event.Reap, Tenant: "t", Sandbox: "s", Time: end - 1, ReportedTime: e.Time.Add(-late - time.Second)})
+		all := billing.Batch{Producer: j.Producer, FirstSeq: 1, Columns: eventtest.Columns(j.Events)}
+		book := billing.New(billing.Options{
+			Cells: 1, Window: time.Hour, MaxBytes: 1 << 30, MaxDormant: 1 << 20,
+			Reread: func(_ int, since event.Time, _ billing.Filter, visit func(billing.Batch) bool) error {
+				earliest = min(earliest, since)
+				visit(all)
+				return nil
+			},
+		}, 1)
+		folder := book.Folder()
+		testkit.Must(folder.Fold([]billing.Batch{all}, start))
+		for sealed := start; sealed < end; sealed = book.AsOf {
+			testkit.Check(t, book.Advance(folder.Seal(sealed, end)))
+		}
+		h, bill := billingtest.History{Cells: 1, Window: time.Hour, End: end, Journals: []billingtest.Journal{j}}, testkit.Must(book.Close())
+		got, want := billingtest.Text(billingtest.RowsOf(bill.Lines, start, end)), billingtest.Text(h.Close(start).Rows)
+		if back := e.Time.Sub(earliest); got != want || bill.UnresolvedCount() > 0 || back < 0 || back > most {
+			t.Errorf("it read %v back, and billed %s with %v, and not %s", back, got, bill.Unresolved, want)
+		}
+	}
+}

@@ -177,12 +177,17 @@ const Bins = 16
 // Bin returns the name of one.
 func Bin(number int) string { return fmt.Sprint("passing_pages_", number) }
 
+// CreateBin returns the statement that makes one.
+func CreateBin(number int) string {
+	return fmt.Sprintf("CREATE TABLE %s PARTITION OF passing_pages FOR VALUES IN (%d) WITH (autovacuum_enabled = off, toast.autovacuum_enabled = off)", Bin(number), number)
+}
+
 // passingTable is only in PostgreSQL. A bin is emptied whole, so a vacuum would only read and write it for nothing.
 func passingTable() string {
 	tables := `CREATE TABLE passing_pages (bin BIGINT NOT NULL, file BIGINT NOT NULL, last BIGINT NOT NULL, data BYTEA NOT NULL,
 		PRIMARY KEY (file, last, bin)) PARTITION BY LIST (bin); ALTER TABLE passing_pages ALTER data SET STORAGE EXTERNAL;`
 	for bin := range Bins {
-		tables += fmt.Sprintf("CREATE TABLE %s PARTITION OF passing_pages FOR VALUES IN (%d) WITH (autovacuum_enabled = off, toast.autovacuum_enabled = off);", Bin(bin), bin)
+		tables += CreateBin(bin) + ";"
 	}
 	return tables
 }

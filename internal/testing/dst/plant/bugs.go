@@ -91,6 +91,7 @@ var bugs = []bug{
 
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
+	{"reread: a short reading counts as all there is", "biller/billing/reread.go", " || !s.forLabel && s.from > s.step.Place", ""},
 	{"spilled: a restart forgets the entries", "biller/billing/save.go", "if saved.Entries != 0 {", "if false {"},
 	{"spilled: a sandbox is finished in two halves", "biller/billing/spilled.go", " && bySandbox(e, &last) != 0", " && bySandbox(e, &last) < 2"},
 

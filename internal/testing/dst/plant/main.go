@@ -79,6 +79,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "down:") && !ok {
 		t, ok = test{"agent/journal", "TestP9OnlyTimeForWhichTheMachineWasUpIsCharged"}, true
 	}
+	if strings.HasPrefix(b.name, "reread:") {
+		t, ok = test{"biller/billing", "TestBug5906ALateStopReadsOnlyTheEndOfALongStep"}, true
+	}
 	if strings.HasPrefix(b.name, "spilled:") {
 		t, ok = test{"biller/billing", "TestBug5900UnresolvedEntriesLeaveMemoryAndStayTheSame"}, true
 	}
