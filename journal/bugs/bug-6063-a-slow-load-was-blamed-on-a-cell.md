@@ -8,7 +8,7 @@
 
 **Cause.** The minute of quiet counted from the start of the process, and only a watermark above that of any earlier pass ended it.
 
-**Fix.** It counts from the start of the folding, and by that pass's own watermark. A cell that has given no page is named as one that has yet to answer.
+**Fix.** It counts from the start of the folding, and by that pass's own watermark. The warning itself now [asks the cell](bug-5907-the-log-blamed-a-healthy-watermark.md).
 
 **Cost.** None.
 
