@@ -27,12 +27,12 @@ func (t *Table) freeSwept() bool {
 		return false
 	}
 	for _, e := range t.loans.swept {
-		if e.text == "" {
+		if e.data == nil {
 			t.overflow.release(e.at)
 		}
 		t.entries()[e.number].Store(nil)
 		t.free = append(t.free, e.number)
-		t.bytes.Add(-int64(entryBytes + len(e.text)))
+		t.bytes.Add(-int64(entryBytes + len(e.text())))
 	}
 	t.loans.swept = nil
 	return true

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 )
 
@@ -48,13 +46,13 @@ func (o *overflow) put(text []byte, create func() (memory.Scratch, error)) (exte
 }
 
 // get returns "" if it fails.
-func (o *overflow) get(at extent, hash uint64) string {
+func (o *overflow) get(at extent, hash uint32) string {
 	text := make([]byte, at.length)
 	if n, err := o.file.ReadAt(text, int64(at.block)*blockBytes); n < len(text) {
 		o.fail(err)
 		return ""
 	}
-	if xxh3.Hash(text) != hash {
+	if hashOf(text) != hash {
 		o.fail(errors.New("its checksum is wrong"))
 		return ""
 	}

@@ -3,6 +3,7 @@ package sets
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,18 +33,29 @@ type Table struct {
 	loans    loans
 }
 
+// entry takes 32 bytes. With a string it would take 48, and there may be one for each sandbox.
 type entry struct {
-	text   string // or "", if the file has it
-	hash   uint64
+	data   *byte // of the text, or nil if the file has that
 	at     extent
+	hash   uint32
 	number Number
 	until  atomic.Int64 // the latest time of an event that has the set, or swept
 }
 
+// text returns "" if the file has it.
+func (e *entry) text() string {
+	if e.data == nil {
+		return ""
+	}
+	return unsafe.String(e.data, e.at.length)
+}
+
+func hashOf(text []byte) uint32 { return uint32(xxh3.Hash(text)) }
+
 const (
 	swept = -1
 	// entryBytes is the memory of a set, apart from its text.
-	entryBytes = 72
+	entryBytes = 56
 )
 
 // hold keeps an entry until the events up to a time are billed. It reports false if the entry has been swept.
@@ -64,9 +76,9 @@ func (t *Table) Number(text []byte, until event.Time) Number {
 	if len(text) == 0 {
 		return 0
 	}
-	hash := xxh3.Hash(text)
-	recent := &t.recent[hash%uint64(len(t.recent))]
-	if e := recent.Load(); e != nil && e.text == string(text) && e.hold(until) {
+	hash := hashOf(text)
+	recent := &t.recent[hash%uint32(len(t.recent))]
+	if e := recent.Load(); e != nil && e.text() == string(text) && e.hold(until) {
 		return e.number
 	}
 	t.mu.Lock()
@@ -85,8 +97,8 @@ func (t *Table) Number(text []byte, until event.Time) Number {
 }
 
 // slot returns the first slot for a hash that is empty, or whose entry matches.
-func (t *Table) slot(hash uint64, matches func(*entry) bool) *Number {
-	for i := hash; ; i++ {
+func (t *Table) slot(hash uint32, matches func(*entry) bool) *Number {
+	for i := uint64(hash); ; i++ {
 		if slot := &t.byHash[i%uint64(len(t.byHash))]; *slot == 0 || matches(t.entries()[*slot].Load()) {
 			return slot
 		}
@@ -105,7 +117,7 @@ func (t *Table) reindex() {
 	}
 }
 
-func (t *Table) newEntry(text []byte, hash uint64) *entry {
+func (t *Table) newEntry(text []byte, hash uint32) *entry {
 	if t.Scratch != nil && t.Bytes() > t.MaxBytes {
 		at, err := t.overflow.put(text, t.Scratch)
 		if err == nil {
@@ -113,7 +125,7 @@ func (t *Table) newEntry(text []byte, hash uint64) *entry {
 		}
 		t.overflow.fail(err)
 	}
-	return &entry{hash: hash, text: string(text)}
+	return &entry{hash: hash, data: unsafe.StringData(string(text)), at: extent{length: uint32(len(text))}}
 }
 
 // add gives an entry its number.
@@ -132,7 +144,7 @@ func (t *Table) add(e *entry) Number {
 		t.byNumber.Store(&grown)
 	}
 	t.entries()[e.number].Store(e)
-	t.bytes.Add(int64(entryBytes + len(e.text)))
+	t.bytes.Add(int64(entryBytes + len(e.text())))
 	return e.number
 }
 
@@ -161,10 +173,10 @@ func (t *Table) Text(n Number) string {
 }
 
 func (t *Table) textOf(e *entry) string {
-	if e.text == "" {
+	if e.data == nil {
 		return t.overflow.get(e.at, e.hash)
 	}
-	return e.text
+	return e.text()
 }
 
 // Err returns why the scratch file could not be written or read, if that has ever happened.
