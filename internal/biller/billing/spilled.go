@@ -1,7 +1,6 @@
 package billing
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,8 +30,8 @@ func (b *Book) mostEntries() int {
 
 // spillIfFull moves some totals' entries to their pile, if they are many. A failure stays in the totals.
 func (b *Book) spillIfFull(t *totals) {
-	if len(t.listed)+len(t.unresolved) > b.mostEntries() {
-		t.failure = cmp.Or(t.failure, b.spill(t, &t.spilled))
+	if t.failure == nil && len(t.listed)+len(t.unresolved) > b.mostEntries() {
+		t.failure = b.spill(t, &t.spilled)
 	}
 }
 

@@ -253,7 +253,7 @@ var bugs = []bug{
 	{"reboots: a down is joined to a running sandbox", "biller/billing/rules/step.go", " || next.Down != event.Unset", ""},
 	{"reboots: a split step drops its down", "biller/billing/rules/step.go", "= s.Kind, s.Change, s.Marks, s.Down", "= s.Kind, s.Change, s.Marks, 0"},
 	{"reboots: a down needs no archived stay", "biller/billing/rules/stays.go", "if p.down() != event.Unset {", "if false {"},
-	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
+	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] += r.Int()", "t.listed[l] = 0 * r.Int()"},
 
 	// The biller's standby and its trail.
 	{"standby: an overtaken biller commits", "biller/billdb/session.go", "WHERE commit_number = $6 AND writer = $7 AND NOT", "WHERE commit_number = $6 OR writer <> $7 OR NOT"},
