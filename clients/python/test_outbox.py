@@ -192,6 +192,16 @@ class OutboxTest(unittest.TestCase):
                 outbox.settle([entry], [], 0)
                 self.assertEqual((outbox.may_run(NAMES[0]), outbox.running()), (False, []))
 
+    def test_bug_5928_an_old_start_stays_out_of_the_history_however_often_it_is_given(self) -> None:
+        outbox, now = Outbox(1, [], [], 0, EPOCH), EPOCH + timedelta(seconds=9)
+        start, end = Change(NAMES[0], "start", EPOCH + timedelta(seconds=1), Size(1)), Change(NAMES[0], "end", EPOCH + timedelta(seconds=2))
+        outbox.settle([outbox.record(change, 0, now) for change in (start, end)], NAMES[:1], 0)
+        for _ in range(3):
+            again = outbox.record(start, 0, now)
+            self.assertEqual((outbox.history(), outbox.running()), ([], []))
+            again.outdated = True
+            outbox.settle([again], NAMES[:1], 0)
+
     def test_bug_5321_uptimes_say_whether_a_stop_follows_the_list(self) -> None:
         for elapsed_ns, second in (9, 1), (11, -1):
             outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH - timedelta(seconds=9), Size(1))], [], 0, EPOCH, Uptime("b", 10))

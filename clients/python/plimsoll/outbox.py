@@ -12,7 +12,7 @@ from .events import Name
 from .schedule import Schedule
 from .transport import Error
 
-_MAX_STOPS = 1 << 15  # how many stopped sandboxes keep the time of their stop
+_MAX_STOPS = 1 << 15  # how many stopped sandboxes keep the time of their last change
 _FIRST_ROUND = 1  # whose answers are the daemon's list of running sandboxes
 
 
@@ -199,8 +199,8 @@ class Outbox:
                 continue
             del self._sandboxes[name]
             self._due.remove(name)
-            if stop := next((entry for entry in reversed(sandbox.kept) if entry.stops), None):
-                self._stops[name] = _Latest(stop.at, {entry.id for entry in sandbox.kept if entry.id and entry.at == stop.at})
+            if sandbox.latest:
+                self._stops[name] = sandbox.latest
             if len(self._stops) > _MAX_STOPS:
                 self._stops.popitem(last=False)
 

@@ -10,7 +10,7 @@ import type { Name } from "./events.js";
 import { Schedule } from "./schedule.js";
 import { micros } from "./time.js";
 
-const MAX_STOPS = 1 << 15; // how many stopped sandboxes keep the time of their stop
+const MAX_STOPS = 1 << 15; // how many stopped sandboxes keep the time of their last change
 
 /** A Name as the key of a Map. */
 export type Key = string;
@@ -241,10 +241,7 @@ export class Outbox {
       if (!sandbox || sandbox.queued) continue;
       this.#sandboxes.delete(key);
       this.#due.delete(key);
-      const stop = sandbox.kept.findLast((entry) => stops(entry.change));
-      if (!stop) continue;
-      const ids = sandbox.kept.flatMap(({ at, change }) => (at === stop.at && change.id ? [change.id] : []));
-      this.#stops.set(key, { at: stop.at, ids: new Set(ids) });
+      if (sandbox.latest) this.#stops.set(key, sandbox.latest);
     }
     for (const oldest of this.#stops.keys()) {
       if (this.#stops.size <= MAX_STOPS) break;

@@ -374,6 +374,18 @@ test("bug 5925: a change of the past does not say that an unnamed sandbox runs",
   }
 });
 
+test("bug 5928: an old start stays out of the history however often it is given", () => {
+  const outbox = new Outbox(1, [], [], 0, 0n);
+  const start = changeAt("sb", "start", 1n);
+  outbox.settle([outbox.record(start, 0, 9n), outbox.record(changeAt("sb", "end", 2n), 0, 9n)], [keyOf(start)], 0);
+  for (let times = 0; times < 3; times++) {
+    const again = outbox.record(start, 0, 9n);
+    assert.deepEqual([outbox.history(), outbox.running()], [[], []]);
+    again.outdated = true;
+    outbox.settle([again], [again.key], 0);
+  }
+});
+
 test("bug 5321: uptimes say whether a stop follows the list", () => {
   const isUnnamed = (elapsed_ns: bigint, at: bigint) => {
     const outbox = new Outbox(1, [changeAt("sb", "start", 2n)], [], 0, 10n, { boot_id: "b", elapsed_ns: 10n });

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -169,6 +170,24 @@ func TestAnAdoptEndsARunThatWasMissingAtItsTime(t *testing.T) {
 		s.wantSaved("claim heard missing renew", false)
 		s.until(125)
 		s.give(Adopt, adopted)
+		s.wantSaved(want, false)
+	}
+}
+
+// A start grows too old in the queue while its end is still within the horizon. The outage then goes on for a while.
+func TestBug5922NoRenewStandsInForAnAgedStartAfterItsEnd(t *testing.T) {
+	for longer, want := range map[float64]string{0: "reap renew", 8: "reap", 60: "reap heard"} {
+		s := newScript(t, journal.Running{MaxLateMS: 600_000})
+		s.until(101)
+		s.give(Start, 101)
+		s.until(112)
+		s.give(End, 112)
+		s.until(702)
+		s.batchLimit = 1
+		if s.Settle(s.Next(), nil, cell.Errorf(cell.Invalid, "too old")) == nil {
+			t.Fatal("the start is not refused")
+		}
+		s.until(702 + longer)
 		s.wantSaved(want, false)
 	}
 }

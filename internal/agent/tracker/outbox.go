@@ -252,6 +252,10 @@ func (c *Core) statementBatch(from *queue[*statement]) *Batch {
 // A renew from after a stop changes no bill, but would put the sandbox back on the journal's list, for a later tracker to take up.
 func (c *Core) isOverruled(renew *statement) bool {
 	s := renew.sandbox
+	if renew.kind == renewal && renew.at == event.Unset { // the horizon may have passed the next change while it waited
+		from, _ := s.around(renew.tag)
+		return len(from) > 1 && from[1].at <= c.earliestRenew()
+	}
 	if renew.kind != renewal || len(s.changes) == 0 || c.clockWasWrong {
 		return false
 	}
@@ -262,12 +266,15 @@ func (c *Core) isOverruled(renew *statement) bool {
 	return renew.at == last.at || renew.at > last.at && !s.runs
 }
 
+// earliestRenew is the time that a renew gets if it has none.
+func (c *Core) earliestRenew() event.Time { return c.horizon().Add(appendMargin) }
+
 func (c *Core) statementEvent(s *statement) event.Event {
 	name := s.sandbox.name()
 	e := event.Event{Type: event.Note, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.at, Tracked: true, Tracker: c.cfg.Name, Hints: s.hints}
 	switch s.kind {
 	case renewal:
-		e.Type, e.Time = event.Renew, cmp.Or(s.at, c.horizon().Add(appendMargin))
+		e.Type, e.Time = event.Renew, cmp.Or(s.at, c.earliestRenew())
 		s.terms.fill(&e, c.cfg.Lease)
 	case assumedReap:
 		e.Type, e.Labels = event.Reap, []event.Label{{Name: event.AssumedLabel, Text: "true"}}

@@ -204,7 +204,8 @@ func (c *Core) restateOld(p *Pending, agedInQueue bool) bool {
 	case len(from) == 1 && !c.started: // it ran so long only if the daemon names it
 		c.ranIfNamed[s] = at
 	case len(from) > 1 || agedInQueue || !s.missing:
-		c.say(s, renewal, at).terms = from[0].terms
+		renew := c.say(s, renewal, at)
+		renew.terms, renew.tag = from[0].terms, from[0].tag
 	}
 	return false
 }
