@@ -53,7 +53,7 @@ func TestBug5906ALateStopReadsOnlyTheEndOfALongStep(t *testing.T) {
 		e := event.Event{Type: event.Claim, Tenant: "t", Sandbox: "s", Time: start, Values: []event.Value{{Name: event.LeaseMS, Amount: 200_000}}}
 		for n := range renews {
 			j.Events = append(j.Events, e)
-			if e.Type, e.Time = event.Renew, e.Time.Add(time.Second); n == renews-7 {
+			if e.Type, e.Time = event.Renew, e.Time.Add(time.Second); n == renews-3 {
 				e.Time = e.Time.Add(pause)
 			}
 		}
