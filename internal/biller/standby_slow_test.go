@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -70,14 +71,57 @@ func closeBacklog(t *testing.T, slow stages, billers int) (took, longestGap time
 	return took, longestGap, takeovers
 }
 
+var slowStages = map[string]stages{
+	"billing":  {slice: 2 * time.Second},
+	"saves":    {slice: time.Second, save: 45 * time.Second},
+	"database": {slice: time.Second, commit: 25 * time.Second},
+	"all":      {slice: 6 * time.Second, save: 15 * time.Second, commit: 15 * time.Second},
+}
+
+// Hosts come and go. With little memory and a book that counts as a few bytes, closes wait for saves, which the standby adopts.
+func TestEveryWindowClosesAtTheCutoffWithAStandbyWhateverIsSlow(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	for name, slow := range slowStages {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, _ := stalledFleet(t, 2)
+				config := tempDB(t)
+				slow.Handler, slow.over = slog.DiscardHandler, new(atomic.Bool)
+				config.AtCutoff, config.Memory, config.bookCountsAs, config.pourBytes = true, 1<<16, 2, 1
+				slow.over.Store(true)
+				config.Log = slog.New(slow)
+				var members []*member
+				for range 2 {
+					members = append(members, startOnCells(t, config, f.cellsAt(f.h.End), billingtest.Start.Add(2*f.h.Window)))
+					time.Sleep(2 * time.Second) // a new entry of the roster has the real time, until its first renewal
+				}
+				testkit.Eventually(t, "a standby", members[1].standsBy.Load)
+				slow.over.Store(false)
+				for _, m := range members {
+					m.allow(event.MaxTime)
+				}
+				for began := time.Now(); event.Time(members[1].known.Load()) < f.h.End; time.Sleep(time.Second) {
+					if time.Since(began) > 15*time.Minute {
+						t.Fatalf("the first %s\nthe second %s", members[0].story(), members[1].story())
+					}
+				}
+				slow.over.Store(true)
+				for _, m := range slices.Backward(members) {
+					m.stop()
+				}
+				if f.check(config.DB) == 0 || members[0].takeovers.Load()+members[1].takeovers.Load() > 0 {
+					t.Errorf("the first %s\nthe second %s", members[0].story(), members[1].story())
+				}
+			})
+		})
+	}
+}
+
 func TestBug5100AStandbyNeverMakesClosingSlower(t *testing.T) {
 	t.Parallel()
-	for name, slow := range map[string]stages{
-		"billing":  {slice: 2 * time.Second},
-		"saves":    {slice: time.Second, save: 45 * time.Second},
-		"database": {slice: time.Second, commit: 25 * time.Second},
-		"all":      {slice: 6 * time.Second, save: 15 * time.Second, commit: 15 * time.Second},
-	} {
+	for name, slow := range slowStages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
