@@ -115,7 +115,9 @@ func (c *closing) take(ctx context.Context, j job) error {
 		}
 		c.pace.begin(j.sealed.End, j.sealed.LateEvents(), began)
 		outcome, err = c.closer.Close(j.sealed)
-		c.pace.billed(time.Now())
+		if c.pace.billed(time.Now()); j.sealed.LateEvents() > 0 {
+			c.pace.foresee(c.closer.ForeseenAdjustments())
+		}
 		for _, tally := range j.sealed.Tallies {
 			c.unsavedEvents += tally.Events
 		}

@@ -88,6 +88,13 @@ func (p *backlogPace) billed(now time.Time) {
 	p.events, p.seconds, p.measuredAt = kept*p.events+float64(p.begunLate), kept*p.seconds+took, now
 }
 
+// foresee takes about the most adjustments that the open window has so far.
+func (p *backlogPace) foresee(adjustments int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.quota.adjustments = adjustments
+}
+
 // helping returns its events. It is called under the lock.
 func (p *backlogPace) helping(now time.Time) int {
 	const leastMeasured = 0.1 // seconds

@@ -28,6 +28,7 @@ type pacedReturn struct {
 	perRead, perEvent       float64
 	perStep                 float64 // for each sandbox that has late events in a slice
 	perCommitted            float64 // for each late event of a window
+	adjusting               float64 // how many adjustments the biller foresees for each of those
 }
 
 type modelHost struct {
@@ -219,6 +220,7 @@ func (m *returnModel) bill() {
 			m.commits, m.lateInWindow = append(m.commits, modelCommit{s.end.Truncate(modelWindow), from + took}), 0
 			m.slowestClose = max(m.slowestClose, m.now-s.end.Truncate(modelWindow))
 		}
+		m.pace.foresee(int(float64(m.lateInWindow) * m.adjusting))
 		m.jobs, m.busyUntil, m.billedTo, m.slowestSlice = m.jobs[1:], 0, s.end, max(m.slowestSlice, m.now-s.end)
 	}
 	if m.busyUntil > 0 || len(m.jobs) == 0 {
@@ -334,6 +336,19 @@ func TestAWindowTakesNoMoreLateEventsThanItCanCommitInTime(t *testing.T) {
 			if c.doneAt-c.end > 4500*time.Millisecond {
 				t.Errorf("with %v s for each event, a window was committed %v after its end", perCommitted, c.doneAt-c.end)
 			}
+		}
+	}
+}
+
+// Without a foresight of its adjustments, the first window is committed over 10 s after its end.
+func TestBug6065AReturnsFirstWindowTakesNoMoreThanItMustOnceItHasManyAdjustments(t *testing.T) {
+	t.Parallel()
+	r := pacedReturn{cells: 12, hostsEach: 25, cores: 8, away: 12 * time.Hour, rate: 150, sandboxes: 200, live: 0.05, perRead: 22e-9, perEvent: 10e-9, perCommitted: 26e-9, adjusting: 0.026}
+	m := r.run(rand.New(rand.NewPCG(1, 2220)), time.Hour)
+	t.Logf("%v, %v", m.now, m.commits)
+	for _, c := range m.commits {
+		if c.doneAt-c.end > 6500*time.Millisecond || m.now > 150*time.Second {
+			t.Errorf("a window was committed %v after its end, and the return took %v", c.doneAt-c.end, m.now)
 		}
 	}
 }

@@ -75,6 +75,20 @@ func (c *Closer) countLate(slot int, from *sealedCell, start event.Time) {
 	c.setUnproven(slot, u, start)
 }
 
+// ForeseenAdjustments estimates those of the open window so far, as one for each tenant that can have had a late event in each earlier window.
+func (c *Closer) ForeseenAdjustments() (count int) {
+	events, tenants := map[event.Time]uint64{}, uint64(len(c.book.TenantsMet(0)))
+	for _, u := range c.unproven {
+		for start, tally := range u.Late.ByWindow {
+			events[start] += tally.Events
+		}
+	}
+	for _, n := range events {
+		count += int(min(n, tenants))
+	}
+	return count
+}
+
 // checkLate compares the events of earlier windows that are due in the window at start with the cell's count of them.
 func (c *Closer) checkLate(slot int, from *sealedCell, start event.Time) error {
 	read, counted := c.unproven[slot].Late.Earlier(start), from.cellsLate
