@@ -555,6 +555,56 @@ func TestBug5927ARebootChargesNoRunThatAnEarlierTrackerHasEnded(t *testing.T) {
 	}
 }
 
+func TestBug5960AYesOrResizeOverrulesAWrongListAfterALateResize(t *testing.T) {
+	for _, resizes := range []bool{false, true} {
+		s := newScene(t)
+		start := s.confirm(s.named(Start, 1))
+		s.idle(time.Second)
+		late := s.named(Resize, 2)
+		s.idle(time.Minute)
+		testkit.Check(t, s.restart(tracker.Config{}, false, start))
+		s.confirm(late)
+		if s.advance(10 * time.Second); resizes {
+			s.confirm(s.named(Resize, 2))
+		}
+		s.pass(3 * time.Second)
+		end := s.confirm(s.named(End, 0))
+		s.wantBill(usage{between(start, end), between(start, late) + 2*between(late, end), 0})
+	}
+}
+
+func TestBug5963AClientThatResumesAfterARebootRevivesNoEndedRun(t *testing.T) {
+	for _, next := range []string{"a saved start", "a queued start", "an end as of now"} {
+		t.Run(next, func(t *testing.T) {
+			s := newScene(t)
+			dead := s.confirm(s.named(Start, 1))
+			s.pass(1500 * time.Millisecond)
+			s.idle(time.Minute)
+			testkit.Check(t, s.restart(tracker.Config{}, false, dead))
+			ran := billOf(s.events(dead.Name)).running
+			s.idle(time.Hour)
+			s.journal.NoteAlive(s.clocks())
+			testkit.Check(t, s.journal.Close())
+			s.powerCycle(time.Minute)
+			testkit.Check(t, s.restart(tracker.Config{}, false, dead))
+			s.advance(time.Second)
+			last := s.named(Start, 1)
+			switch next {
+			case "a saved start":
+				s.confirm(last)
+			case "an end as of now":
+				last.Step, last.Unnamed = End, true
+			}
+			s.idle(time.Second)
+			testkit.Check(t, s.restart(tracker.Config{Resumed: true}, last.Step == Start, dead, last))
+			if last.Step == Start {
+				ran += between(last, s.confirm(s.named(End, 0)))
+			}
+			s.wantBill(usage{ran, ran, 0})
+		})
+	}
+}
+
 // The daemon rightly leaves a dead sandbox unnamed, and then records a new run of that name which began just before.
 func TestBug5800ALateRunAfterAnAssumedEndIsChargedUpToItsEnd(t *testing.T) {
 	for _, startIsSaved := range []bool{true, false} {

@@ -12,6 +12,6 @@
 
 **Cost.** One look-up of an id for each such change that a break has followed.
 
-**What is left.** The signs are saved as before if the list is incomplete or the journal is a copy, and if the history goes on to a later run of that name.
+**What is left.** The signs are saved as before if the list is incomplete or the journal is a copy. Bug 5963 has a history that goes on to a later run.
 
 **Test.** `TestBug5927…`.

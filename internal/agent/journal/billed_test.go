@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // billOf returns what the rules charge a sandbox, and whether they list it.
@@ -358,7 +359,7 @@ func TestBug5804ASuspensionThatNoJournalSawFreesNoTimeThatRan(t *testing.T) {
 func TestBug3305ASuspensionThatNoJournalSawIsFreeForARunThatSpansIt(t *testing.T) {
 	r := newLevelled(t, cell.HighestLevel)
 	for _, name := range []string{"renews", "stops", "backfills", "pauses", "stops late"} {
-		r.save(plainEvent(event.Claim, name, 30*time.Second))
+		r.save(plainEvent(event.Claim, name, 3*time.Hour))
 	}
 	began := r.now.Wall
 	r.NoteAlive(r.now)
@@ -390,6 +391,43 @@ func TestBug3305ASuspensionThatNoJournalSawIsFreeForARunThatSpansIt(t *testing.T
 	for name, seconds := range map[string]int{"renews": 25, "stops": 22, "backfills": 25, "pauses": 15, "stops late": 5} {
 		r.wantBill(name, time.Duration(seconds)*time.Second, true)
 	}
+}
+
+// sleepEarlyInAnAbsence has a daemon renew each second, also while the journal is closed. It returns what is charged, and what ran.
+func sleepEarlyInAnAbsence(t *testing.T) (charged, ran time.Duration) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(plainEvent(event.Claim, "s", 3*time.Second))
+	r.NoteAlive(r.now)
+	r.must(r.Close())
+	r.elapse(15 * time.Second)
+	r.now.Suspended = 15 * time.Second
+	var queued []event.Event
+	for range 20 {
+		r.elapse(time.Second)
+		queued = append(queued, r.withUptime(plainEvent(event.Renew, "s", 0)))
+	}
+	r.reopen()
+	r.passAwake(0)
+	r.saveAwake(queued...)
+	r.passAwake(time.Second)
+	r.saveAwake(plainEvent(event.Reap, "s", 0))
+	r.backfill(r.SuspensionNotes(r.now)...)
+	charged, _ = r.billOf("s")
+	return charged, 21 * time.Second
+}
+
+func TestBug5961ASuspensionInWhichALeaseLapsedIsNotTakenOffTwice(t *testing.T) {
+	if charged, ran := sleepEarlyInAnAbsence(t); charged < ran || charged > ran+3*time.Second {
+		t.Errorf("%v are charged as %v", ran, charged)
+	}
+}
+
+func TestBug3305ALongSuspensionThatNoJournalSawIsFree(t *testing.T) {
+	var wrong error
+	if charged, ran := sleepEarlyInAnAbsence(t); charged != ran {
+		wrong = fmt.Errorf("%v are charged as %v", ran, charged)
+	}
+	testkit.KnownBug(t, 3305, wrong)
 }
 
 // backfill saves events whose times are by the journal's clock.

@@ -1,9 +1,13 @@
 package journal
 
 import (
+	"cmp"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -32,14 +36,10 @@ func (j *Journal) SuspensionNotes(now clock.Now) (notes Slice) {
 // firstSuspensionNotes goes through the suspensions that ended after a time, in order.
 func (j *Journal) firstSuspensionNotes(oldest event.Time) (notes Slice) {
 	for _, s := range j.clocks.Suspensions() {
-		find, from := j.sandboxes.Sleepers, s.Down
-		if s.Since != event.Unset {
-			find, from = j.sandboxes.Spanners, s.Since
-		}
-		if s.Up <= oldest || j.mayHaveOutlived(from) { // a copy's original may have run meanwhile
+		if s.Up <= oldest || j.mayHaveOutlived(cmp.Or(s.Since, s.Down)) { // a copy's original may have run meanwhile
 			continue
 		}
-		for _, name := range find(from, s.Up, notesPerAppend) {
+		for _, name := range j.sleepersOf(s) {
 			notes = append(notes, event.Event{
 				Type: event.Note, Note: event.Sign, Tracked: true, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.Up, Down: s.Down,
 			})
@@ -49,4 +49,11 @@ func (j *Journal) firstSuspensionNotes(oldest event.Time) (notes Slice) {
 		}
 	}
 	return notes
+}
+
+func (j *Journal) sleepersOf(s stamp.Suspension) []running.Name {
+	if s.Since != event.Unset {
+		return j.sandboxes.Spanners(s.Since, s.Up, s.Up.Sub(s.Down), notesPerAppend)
+	}
+	return j.sandboxes.Sleepers(s.Down, s.Up, notesPerAppend)
 }

@@ -49,7 +49,7 @@ func (c *Core) noteNo(s *sandbox, at Moment, assumed bool) {
 func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasAssumed bool) {
 	key := maphash.Comparable(hashSeed, s.name())
 	no := c.noes[key]
-	if !no.first || ranUnder == nil || ranUnder.kind.IsStop() || !ranUnder.has(replayed) {
+	if !no.first || ranUnder == nil || ranUnder.kind.IsStop() || !ranUnder.has(replayed) && !no.assumed {
 		return false
 	}
 	if ranUnder.at >= no.Time-1 || at < no.Time || !no.assumed && at >= no.Time.Add(c.cfg.Lease) {
@@ -110,7 +110,7 @@ func (c *Core) explainsYes(s *sandbox, p *Pending) bool {
 	if p.history || p.step != Start || !s.runs || !s.unnamed || s.found == event.Unset || c.clockWasWrong && !p.prompt {
 		return false
 	}
-	return s.last().has(replayed) && c.began.Time < p.event.Time && p.event.Time <= s.found.Add(c.cfg.Lease)
+	return (s.last().has(replayed) || s.last().at < c.began.Time) && c.began.Time < p.event.Time && p.event.Time <= s.found.Add(c.cfg.Lease)
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was

@@ -1,48 +1,84 @@
 package tracker
 
-// A daemon may keep a dead sandbox's take in every later history. An earlier tracker has then ended that run, so the journal has the
-// take and does not list the sandbox. The take's heard note overrules that end, and a sign for a later break would charge the time up to it.
-// So such signs wait for Start, which knows whether the history has news of the run, and whether the daemon names it.
+import (
+	"slices"
 
-// heldSigns is what Start must know of the sandboxes whose signs wait.
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// A dead run's take may be in every later history, although an earlier tracker has ended that run. The take's heard note overrules
+// that end, and a sign for a later break would then charge the time up to it. So the signs of a change that the journal may have
+// wait for Start, which knows what follows the run in the history, and whether the daemon names its sandbox.
+
+// heldSigns is what Start must know of those signs.
 type heldSigns struct {
-	from    map[*sandbox]int // how many breaks came before the first that needs a sign
-	order   []*sandbox
-	hasNews map[*sandbox]bool // the journal lacked a change of its history
+	changes []heldChange
+	news    map[tag]bool // the changes of the history that the journal lacked
+}
+
+type heldChange struct {
+	sandbox      *sandbox
+	tag          tag
+	breaksBefore int
 }
 
 // signHistory signs the breaks that followed a take or resize of the history, or holds those signs.
 func (c *Core) signHistory(p *Pending) {
-	s, n := p.sandbox, c.breaksSince(p.moment())
-	if n == 0 || c.started || c.mayLackRuns || c.listed[s.name()] != nil || p.event.Time >= c.horizon() && !c.mayBeSaved(p) {
-		c.signBreaks(s, n)
+	n := c.breaksSince(p.moment())
+	if n == 0 || c.started || c.mayLackRuns || p.event.Time >= c.horizon() && !c.mayBeSaved(p) {
+		c.signBreaks(p.sandbox, n)
 		return
 	}
-	from, held := c.heldSigns.from[s]
-	if !held {
-		from, c.heldSigns.order = c.breaksSeen, append(c.heldSigns.order, s)
-	}
-	c.heldSigns.from[s] = min(from, c.breaksSeen-n)
+	c.heldSigns.changes = append(c.heldSigns.changes, heldChange{p.sandbox, tagOf(p.id), c.breaksSeen - n})
 }
 
-// noteNews takes a change of the history that the journal lacked.
-func (c *Core) noteNews(s *sandbox) {
+// noteNews takes a change that the journal lacked.
+func (c *Core) noteNews(p *Pending) {
 	if !c.started && len(c.breaks) > 0 {
-		c.heldSigns.hasNews[s] = true
+		c.heldSigns.news[tagOf(p.id)] = true
 	}
 }
 
-// wasEndedBefore reports whether an earlier tracker has ended the history's last run of a sandbox, and nothing speaks against that.
-func (c *Core) wasEndedBefore(s *sandbox) bool {
-	_, held := c.heldSigns.from[s]
-	return held && !c.heldSigns.hasNews[s] && c.isUnvouched(s)
-}
-
-// releaseSigns signs the breaks of all the other sandboxes.
+// releaseSigns signs the breaks of every run that has not been ended. An ended one gets no renews after suspensions either.
 func (c *Core) releaseSigns() {
-	for _, s := range c.heldSigns.order {
-		if !c.wasEndedBefore(s) {
-			c.signBreaks(s, c.breaksSeen-c.heldSigns.from[s])
+	for _, held := range c.heldSigns.changes {
+		if c.wasEnded(held.sandbox, held.tag) {
+			delete(c.breaksBefore, held.tag)
+		} else {
+			c.signBreaks(held.sandbox, c.breaksSeen-held.breaksBefore)
 		}
 	}
+}
+
+// wasEnded reports whether an earlier tracker has ended the run of a change with no stop, and the history has nothing against that.
+func (c *Core) wasEnded(s *sandbox, change tag) bool {
+	run, next := runOf(inOrder(s.changes), change)
+	if len(run) == 0 || slices.ContainsFunc(run, func(k *known) bool { return c.heldSigns.news[k.tag] }) {
+		return false
+	}
+	if l := c.listed[s.name()]; l != nil && (next == nil || c.clockWasWrong || l.changed < next.at) { // it may be the listed run
+		return false
+	}
+	if next == nil {
+		return c.isUnvouched(s)
+	}
+	return next.kind == event.Claim || s.clearedUp != nil && s.clearedUp.Time == next.at
+}
+
+// runOf returns the take and the resizes that a change of a life is among, and the take or stop that follows them, or nil.
+func runOf(life []*known, change tag) (run []*known, next *known) {
+	first := slices.IndexFunc(life, func(k *known) bool { return k.tag == change })
+	if first < 0 {
+		return nil, nil
+	}
+	end := first + 1
+	for first > 0 && life[first].kind == event.Renew {
+		first--
+	}
+	for ; end < len(life); end++ {
+		if life[end].kind != event.Renew {
+			return life[first:end], life[end]
+		}
+	}
+	return life[first:], nil
 }

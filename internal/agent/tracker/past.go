@@ -68,7 +68,7 @@ func (c *Core) readList(list journal.Running) {
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	c.mayLackRuns = list.Incomplete || list.Behind || list.Recalled
-	c.heldSigns = heldSigns{from: map[*sandbox]int{}, hasNews: map[*sandbox]bool{}}
+	c.heldSigns = heldSigns{news: map[tag]bool{}}
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}
 	}
@@ -241,9 +241,7 @@ func (c *Core) startSandbox(s *sandbox, renew bool) (ended bool) {
 	if l != nil && l.foreign { // its last event has no boot, so only a sign joins it to this tracker's events
 		c.signs.push(&statement{sandbox: s, kind: signNote, at: l.time})
 	}
-	if !c.wasEndedBefore(s) {
-		c.renewHistory(s)
-	}
+	c.renewHistory(s)
 	if l != nil && len(s.changes) > 0 {
 		c.takeUp(s, l)
 	}

@@ -74,7 +74,7 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 		c.noteSave(p.sandbox, result, fresh)
 	}
 	if p.sandbox != nil && fresh {
-		c.noteNews(p.sandbox)
+		c.noteNews(p)
 	}
 	l := c.listed[p.name()]
 	if l != nil && fresh && p.step.Stops() {
