@@ -69,7 +69,8 @@ func (c *closing) commitWindow(ctx context.Context, window *core.Window) error {
 		return c.writer.commit(window, ending)
 	}
 	if c.unkept.windows == 0 && c.closer.Book().Bytes() >= largeBook {
-		c.Log.Info("a window waits for the state to be saved", "window", window.Start, "for_late_events", window.Finds.Lacking)
+		c.Log.Info("a window waits for the state to be saved", "window", window.Start, "needs_own_state", !c.closer.MayExtend(c.last, window),
+			"transcript_from", c.recorder.Since(), "queued_mib", c.writer.ownBacklog()>>20)
 	}
 	c.unkept.add(window)
 	c.tendTranscript() // so that the next window's is written during the save
