@@ -1085,7 +1085,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5010](bug-5010-restore-at-the-cutoff-drops-billed-events.md) | biller | closed | a restored database at the cutoff drops billed events in silence | `TestBug5010AWindowThatIsProvenWithoutBilledEventsStopsADatabaseThatNeverHadThem` |
 | [5011](bug-5011-rebuilt-database-moves-late-meters.md) | biller | closed | after a recovery, a new or restored database bills late meters in other rows | `TestBug5011OnlyTheDatabaseThatClosedThemGoesOnFromWindowsWhoseCutsAreLost` |
 | [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md) | biller | **open** | a cell that was lost near a window's end took billed events with it | `TestBug5012ALostCellKeepsWhatWasReadOfItNearAWindowsEnd` |
-| [5013](bug-5013-billed-events-never-land-again.md) | store | **open** | events that were billed before a recovery never land again | `TestBug5013AnEventThatWasBilledBeforeARecoveryLandsWhenItsDiskTurnsUp` |
+| [5013](bug-5013-billed-events-never-land-again.md) | store | **open** | events that were billed before a recovery never land again | `TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled` |
 | [5014](bug-5014-the-advice-overwrote-an-intact-copy.md) | operating | closed | the advice overwrote an intact copy | `TestBug5014TheAdviceForAnUnsealedBackupLandsTheDamagedEvents` |
 | [5015](bug-5015-a-timeout-defeated-synchronous-replication.md) | biller | closed | the biller's timeout defeated synchronous replication | `TestBug5015ACommitThatIsGivenUpStillWaitsForTheSynchronousStandby` |
 | [5016](bug-5016-a-later-life-disproved-a-forced-reap.md) | biller | closed | a later life disproved a forced reap |  |
@@ -1163,7 +1163,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5210](bug-5210-late-epoch-is-not-named.md) | store | **open** | a host that enrols after a cut is named in no window | `TestBug5210ACutNamesAHostThatEnrolsLateWithEarlierEvents` |
 | [5300](bug-5300-a-refused-upgrade-raised-the-level.md) | store | closed | a refused `cell upgrade` raised the level | `TestBug5300ACellOfTheLastReleaseAtLevel2GoesStraightToLevel4` |
 | [5320](bug-5320-a-late-take-whose-answer-is-lost-twice.md) | trackers | closed | a late take ran free if its answer was lost twice |  |
-| [5321](bug-5321-an-end-as-of-now-in-a-resumed-history.md) | trackers | **open** | an end as of now charges an absence if it waits for the next agent |  |
+| [5321](bug-5321-an-end-as-of-now-in-a-resumed-history.md) | trackers | closed | an end as of now charged an absence if it waited for the next agent |  |
 | [5380](bug-5380-a-test-waited-for-a-generation-to-end.md) | archive | closed | a test of the archiver waited for a generation to end | `TestAnArchiverIsKilledBeforeAndAfterEachKindOfRequest` |
 | [5381](bug-5381-a-test-had-to-outrun-a-renew.md) | trackers | closed | a test of the Python tracker had to outrun a renew |  |
 | [5400](bug-5400-a-cursor-expired-after-its-opening.md) | readers | closed | one late event at the edge of retention stopped all bills | `TestBug5400ACursorWhoseDefinitionsAreGoneIsRefusedBeforeItsStreamOpens` |
@@ -1172,12 +1172,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5422](bug-5422-a-close-looked-like-a-refusal.md) | trackers | closed | in Python, closing a tracker reported queued changes as refused |  |
 | [5423](bug-5423-queued-resizes-dropped-the-take.md) | trackers | closed | over 32 queued resizes dropped a take from a client's history | `TestBug5423NoChangeOfThePresentRunIsOutdated` |
 | [5424](bug-5424-a-long-queue-refused-saved-resizes.md) | trackers | closed | after a long queue, saved resizes were refused, and nothing new was saved for minutes |  |
-| [5440](bug-5440-a-damaged-definition-loses-intact-events.md) | store | **open** | a damaged definition loses intact events | `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox` |
+| [5440](bug-5440-a-damaged-definition-loses-intact-events.md) | store | closed | a damaged definition loses intact events | `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox` |
 | [5441](bug-5441-a-restart-kept-a-clock-dispute.md) | store | closed | a restart kept a dispute between clocks for good | `TestBug5441ADisputeThatARestartRemembersEndsOnceTheClocksAgree` |
 | [5442](bug-5442-a-numbered-newcomer-stranded-kept-events.md) | store | closed | a numbered newcomer stranded the kept events | `TestBug5442KeptEventsAreComparedWithNumberedNewcomers` |
 | [5443](bug-5443-a-slow-boot-charged-the-outage.md) | agent | closed | after a boot with a slow clock, the outage was charged | `TestP1ToP8` |
 | [5444](bug-5444-the-joined-scenario-stopped-its-hosts-too-soon.md) | checks | closed | the black-box scenario `joined` stopped its hosts too soon |  |
-| [5445](bug-5445-a-whole-database-is-refused-as-bills.md) | store | **open** | a recovery refuses a whole database as its bills | `TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor` |
+| [5445](bug-5445-a-whole-database-is-refused-as-bills.md) | store | closed | a recovery refuses a whole database as its bills | `TestBug5445TheRecordOfADatabaseThatHasLeftNothingOutReachesBackToAnySurvivor` |
 | [5460](bug-5460-a-kept-time-was-outvoted.md) | store | closed | three rebooted replicas outvoted one that had kept the time | `TestBug5460ATimeThatOneReplicaHasKeptIsNotOutvoted` |
 | [5500](bug-5500-a-reader-registers-where-it-cannot-read.md) | readers | closed | a reader could register at a cursor that cannot be read | `TestBug5500AReaderCannotRegisterWhereTheDefinitionsAreGone` |
 | [5520](bug-5520-settled-windows-were-sent-or-listed-again.md) | delivery | closed | settled windows were sent or listed again | `TestBug5520SettledWindowsAreNeitherSentNorListedAgain` |
@@ -1203,7 +1203,51 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5760](bug-5760-a-million-lines-outgrew-the-memory.md) | biller | closed | the close of a million lines could outgrow the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
 | [5802](bug-5802-a-reboot-marked-a-sandbox-that-only-had-meters.md) | agent | closed | a reboot marked a sandbox that only had meters on that host |  |
 | [5804](bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md) | agent | closed | a suspension in the agent's absence freed time that ran |  |
-| [5820](bug-5820-a-standby-begins-again-after-adopting.md) | biller | **open** | a standby begins again after adopting | `TestBug5820AnAdoptionFreesTheStandbysScratchFile` |
-| [5840](bug-5840-the-checker-ignores-a-renew-after-its-last-window.md) | simulator | **open** | the checker ignores a renew after its last window | `TestBug5840ALedgerHeedsARenewThatAdjustsItsLastWindow` |
+| [5820](bug-5820-a-standby-begins-again-after-adopting.md) | biller | closed | a standby begins again after adopting | `TestBug5820AnAdoptionFreesTheStandbysScratchFile` |
+| [5840](bug-5840-the-checker-ignores-a-renew-after-its-last-window.md) | simulator | closed | the checker ignores a renew after its last window | `TestBug5840ARunAtTheCutoffAccountsPastItsLastEvent` |
 | [5841](bug-5841-a-second-snapshot-took-the-firsts-shards.md) | biller | closed | a second snapshot took the first one's shards | `TestP9AnAssumedStopThatRelease01ReadIsPassedOver` |
 | [5842](bug-5842-a-large-request-raised-the-agents-limit.md) | agent | closed | a large request raised the agent's memory limit | `TestTheAgentStaysIn64MiBAtEveryLimit` |
+| [5900](bug-5900-unresolved-entries-outgrew-memory.md) | biller | closed | a window's unresolved entries outgrew `--memory` | `TestBug5900UnresolvedEntriesLeaveMemoryAndStayTheSame` |
+| [5901](bug-5901-a-stopped-copy-fills-the-database.md) | biller | closed | a statement that a dead biller left unfinished fills the database | `TestBug5901ACopyIsEndedOnceItStopsAndNotWhileItIsSlow` |
+| [5902](bug-5902-a-waiting-commit-was-not-named.md) | biller | closed | the log did not say what a commit was waiting for | `TestBug5902TheLogNamesWhatACommitWaitsFor` |
+| [5903](bug-5903-a-full-database-was-never-swept.md) | biller | closed | a database that a backup had let fill was never swept again | `TestBug5903GarbageBinsAreEmptiedWithinAWriteAndOnlyByTheLeader` |
+| [5905](bug-5905-each-failed-commit-left-a-bill.md) | biller | closed | each refused commit left a staged copy of the bill | `TestBug5905ACommitThatIsTriedAgainStagesNothingMore` |
+| [5906](bug-5906-a-late-stop-reread-a-whole-life.md) | biller | closed | after a restart, a late stop read the cell back to its sandbox's claim | `TestBug5906ALateStopReadsOnlyTheEndOfALongStep` |
+| [5907](bug-5907-the-log-blamed-a-healthy-watermark.md) | biller | closed | the log blamed a cell's watermark when only its stream was failing | `TestBug5907TheLogBlamesACellsWatermarkOnlyIfThatStandsStill` |
+| [5908](bug-5908-requests-for-usage-outgrow-the-memory.md) | biller | closed | requests for live usage outgrow the biller's memory | `TestBug5908OnlyALargeViewWaitsForATurn` |
+| [5910](bug-5910-each-close-rewrites-all-unproven-windows.md) | biller | **open** | each close rewrites the tallies of all unproven windows | `TestBug5910ACheckpointDoesNotGrowWithAnAbsence` |
+| [5920](bug-5920-a-quick-reboot-cut-a-backfilled-renew.md) | agent | closed | after a quick reboot, a backfilled renew made its lease free |  |
+| [5921](bug-5921-a-stop-at-a-power-cut-was-unwatched.md) | agent | closed | a dated stop just before a power cut was listed as `unwatched` |  |
+| [5922](bug-5922-a-stand-in-renew-followed-its-end.md) | trackers | closed | the renew that stood in for an aged start came after its end |  |
+| [5923](bug-5923-a-trackers-past-outgrows-64-mib.md) | trackers | **open** | a tracker's past takes the agent over 64 MiB |  |
+| [5924](bug-5924-a-change-of-the-past-overruled-an-assumed-end.md) | trackers | closed | a change of the past overruled an assumed end |  |
+| [5925](bug-5925-a-client-made-up-a-yes.md) | trackers | closed | with no `alive`, a repeated start revived a dead sandbox |  |
+| [5927](bug-5927-a-reboot-revived-an-ended-run.md) | trackers | closed | a history after a reboot revived a run that had been ended |  |
+| [5928](bug-5928-a-repeat-erased-a-clients-stop.md) | trackers | closed | a repeated start made a client forget the stop |  |
+| [5940](bug-5940-a-dropped-cell-is-shut-down-before-it-is-archived.md) | archive | closed | a dropped cell is shut down before its last window is archived |  |
+| [5941](bug-5941-a-second-recovery-forgot-the-lost-cuts.md) | store | closed | a second recovery forgot the cuts that the first had lost | `TestBug5941ACellRemembersTheCutsThatAnEarlierRecoveryLost` |
+| [5942](bug-5942-an-old-backups-bills-hid-an-earlier-recovery.md) | store | closed | an old backup's bills hid an earlier recovery | `TestBug5942ADatabaseThatIsBehindAnEarlierRecoverysLostCutsIsRefused` |
+| [5960](bug-5960-a-late-resize-defeated-a-yes.md) | trackers | closed | after a late resize, a yes no longer overruled a wrong list |  |
+| [5961](bug-5961-a-suspension-was-taken-off-twice.md) | agent | closed | a suspension in the agent's absence was taken off twice |  |
+| [5963](bug-5963-a-resumed-history-revived-an-ended-run.md) | trackers | closed | a client's own history revived a run that had been ended |  |
+| [6000](bug-6000-an-unapplied-registration-lacks-its-lookback.md) | store | closed | a registration that was not yet applied did not keep its lookback | `TestBug6000ARegistrationThatIsNotYetAppliedPinsItsLookback` |
+| [6001](bug-6001-a-lookback-outlasted-its-generations.md) | store | closed | a lookback outlasted its generations, and filled a small archive | `TestBug6001ALookbackReachesOnlyToGenerationsThatCanGoOn` |
+| [6002](bug-6002-retention-forgot-a-cutoff-that-had-ended.md) | store | closed | retention forgot the closed windows of a biller that had left the cutoff | `TestBug6002RetentionKeepsThoseWindowsAfterTheBillerHasLeftTheCutoff` |
+| [6030](bug-6030-retention-forgot-a-short-absence.md) | store | closed | retention forgot a short absence | `TestBug6030RetentionRemembersAShortAbsenceAtAnOldPosition` |
+| [6031](bug-6031-a-recoverys-bills-cut-an-entrys-lookback.md) | store | closed | a recovery's bills cut an entry's lookback | `TestCutoff` |
+| [6032](bug-6032-status-did-not-say-that-a-backlog-waits-for-the-biller.md) | store | closed | `status` did not say that a backlog waits for the biller | `TestBug6032ABacklogThatWaitsForABillerSaysSo` |
+| [6033](bug-6033-a-stuck-biller-need-never-let-go.md) | biller | closed | a stuck biller need never let go of a backlog | `TestBug6033ABillerThatIsStuckLetsGoWhateverStands` |
+| [6060](bug-6060-a-return-crowds-out-its-departures.md) | biller | closed | a return's own sandboxes pushed out the departures that it needed | `TestBug6060AReturnsOwnSandboxesDoNotCrowdOutItsDepartures` |
+| [6061](bug-6061-each-turn-read-the-whole-archive.md) | biller | closed | each turn of a large slice read the whole archive | `TestBug6061ASliceOfManyTurnsReadsTheArchiveOnce` |
+| [6062](bug-6062-a-standby-began-again-at-the-first-checkpoint.md) | biller | closed | a standby threw its pass away at a new database's first checkpoint | `TestBug6062AStandbyKeepsItsPassAtANewDatabasesFirstCheckpoint` |
+| [6063](bug-6063-a-slow-load-was-blamed-on-a-cell.md) | biller | closed | a biller blamed a cell for its own loading | `TestBug6063ABillerBlamesNoCellForItsOwnLoading` |
+| [6064](bug-6064-explain-was-refused-after-a-return.md) | biller | closed | `bills --explain` was refused after a return | `TestBug6064ExplainWaitsForASaveAsLongAsABillerRuns` |
+| [6065](bug-6065-a-returns-first-window-had-no-quota.md) | biller | closed | a return's first window had no quota of late events | `TestBug6065AReturnsFirstWindowTakesNoMoreThanItMustOnceItHasManyAdjustments` |
+| [6100](bug-6100-a-take-after-its-own-clearing-up.md) | trackers | closed | a run was free if its take came after its stop |  |
+| [6101](bug-6101-many-deaths-forgot-the-list.md) | trackers | closed | after very many deaths, an end as of now charged the absence |  |
+| [6102](bug-6102-a-yes-to-a-new-run-charged-the-absence.md) | trackers | closed | a yes to a new run charged the dead run's absence |  |
+| [6103](bug-6103-an-unbilled-tenants-sent-row-was-not-compared.md) | deliver | closed | a sent row was no longer compared once its tenant was `unbilled` |  |
+| [6104](bug-6104-a-stop-just-before-its-take-stayed-listed.md) | agent | closed | a stop that was dated just before its take left the sandbox listed |  |
+| [6105](bug-6105-the-example-biller-printed-long-numbers.md) | examples | closed | the example biller printed integers that a reader may round |  |
+| [6106](bug-6106-a-repeated-take-had-no-early-notes.md) | trackers | closed | an assumed end was listed though a history had overruled it |  |
+| [6107](bug-6107-three-faults-of-the-leaving-scenario.md) | tests | closed | the black-box scenario `leaving` failed a product that was right |  |
