@@ -481,24 +481,20 @@ func TestBug5921AStopThatIsDatedJustAfterTheLastSignOfLifeHasItsBoot(t *testing.
 	}
 }
 
-func TestBug6104AStopThatIsDatedJustBeforeItsTakeEndsItsSandbox(t *testing.T) {
+// A pause is delivered twice, and so again after the wake that followed it at once.
+func TestBug5964AStopFromJustBeforeATakeLeavesItsSandboxListed(t *testing.T) {
 	r := newLevelled(t, cell.HighestLevel)
-	for _, name := range []string{"stopped", "runs on", "claimed again", "claimed again"} {
-		r.save(plainEvent(event.Claim, name, time.Hour))
-	}
-	for _, name := range []string{"stopped", "runs on", "claimed again"} {
-		reap := plainEvent(event.Reap, name, 0)
-		reap.Time = r.now.Wall.Add(-20 * time.Millisecond)
-		r.save(reap)
-	}
+	r.save(plainEvent(event.Claim, "s", 0))
+	r.pass(time.Second)
+	pause := r.withUptime(plainEvent(event.Hibernate, "s", 0))
+	r.save(pause)
+	r.pass(20 * time.Millisecond)
+	r.save(plainEvent(event.Wake, "s", 0))
+	r.save(pause)
 	r.pass(2 * time.Second)
-	r.save(plainEvent(event.Renew, "runs on", 0))
 	r.rebootAfter(func() {})
-	if listed := r.Running().Sandboxes; len(listed) != 2 || listed[0].Sandbox != "claimed again" || listed[1].Sandbox != "runs on" {
-		t.Errorf("the list is %+v", listed)
-	}
-	r.sayFarewells(time.Hour)
-	r.wantBill("stopped", 0, false)
+	r.save(plainEvent(event.Reap, "s", 0))
+	r.wantBill("s", 3*time.Second, true)
 }
 
 func TestBug3305ACellAtLevel3GetsAMarkAndNoNote(t *testing.T) {

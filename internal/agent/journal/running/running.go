@@ -558,11 +558,6 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	}
 	old := at <= from.Until
 	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
-	// A second clock can date a stop just before the only take that it can follow. Billing ends that take's charge too.
-	jittered := Stops(kind) && !shape.Tracked && e.isLoneTake() && !t.Incomplete() && at < e.Time && e.Time.Sub(at) <= raceWindow
-	if jittered {
-		at = e.Time
-	}
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	// A tracker sends no renew after a stop that it knows, so one that follows a stop is a wake.
 	// Nor can a renew have raced a forced reap that it overrules.
@@ -628,9 +623,6 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	if e.setTurn(turn.Then(kind, at, thisBoot)); kind != event.Renew {
 		e.stray = event.Unset
 	}
-	if jittered { // the stop may yet be an earlier run's, so one renew lists the sandbox again
-		e.stray = at
-	}
 	e.last, e.Time, e.live = kind, at, !Stops(kind)
 	var ended End
 	if e.live && old {
@@ -652,11 +644,6 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 		e.setOwner(Owner{shape.Tracked, shape.Tracker})
 	}
 	t.count(e, 1)
-}
-
-// isLoneTake reports whether the entry's last event is an untracked take that no earlier run is known to have been open at.
-func (e *entry) isLoneTake() bool {
-	return e.last.IsTake() && !e.twice && !e.tracked && e.stray == event.Unset
 }
 
 // convert puts the entry's times on another unchecked clock of the same boot, so that they compare with that one's.
