@@ -228,8 +228,9 @@ type LedgerMark struct {
 	Unsealed int64                  `protobuf:"fixed64,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"` // the start of the oldest unsealed window, if the cutoff was ahead of the watermark
 	// The first entry whose definitions are needed by the entries from this mark up to the next. Absent if they need none.
 	DefinedFrom uint64 `protobuf:"varint,4,opt,name=defined_from,json=definedFrom,proto3" json:"defined_from,omitempty"`
-	// With unsealed: no earlier entry has an event of that window or a later one. Release 0.6 wrote none.
-	OpenFrom      uint64 `protobuf:"varint,5,opt,name=open_from,json=openFrom,proto3" json:"open_from,omitempty"`
+	// These two come with unsealed, except from release 0.6.
+	OpenFrom      uint64 `protobuf:"varint,5,opt,name=open_from,json=openFrom,proto3" json:"open_from,omitempty"` // no earlier entry has an event of that window or a later one
+	DueIn         int64  `protobuf:"fixed64,6,opt,name=due_in,json=dueIn,proto3" json:"due_in,omitempty"`         // the start of the last window in which late events fell due, up to the next mark
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (x *LedgerMark) GetDefinedFrom() uint64 {
 func (x *LedgerMark) GetOpenFrom() uint64 {
 	if x != nil {
 		return x.OpenFrom
+	}
+	return 0
+}
+
+func (x *LedgerMark) GetDueIn() int64 {
+	if x != nil {
+		return x.DueIn
 	}
 	return 0
 }
@@ -552,14 +560,15 @@ const file_ledger_proto_rawDesc = "" +
 	"unprefixed\x183 \x01(\bR\n" +
 	"unprefixed\x12\x16\n" +
 	"\x06cutoff\x184 \x01(\x10R\x06cutoff\x12$\n" +
-	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"\x92\x01\n" +
+	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"\xa9\x01\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x1a\n" +
 	"\bunsealed\x18\x03 \x01(\x10R\bunsealed\x12!\n" +
 	"\fdefined_from\x18\x04 \x01(\x04R\vdefinedFrom\x12\x1b\n" +
-	"\topen_from\x18\x05 \x01(\x04R\bopenFrom\"\x8f\x02\n" +
+	"\topen_from\x18\x05 \x01(\x04R\bopenFrom\x12\x15\n" +
+	"\x06due_in\x18\x06 \x01(\x10R\x05dueIn\"\x8f\x02\n" +
 	"\x0eLedgerProducer\x12,\n" +
 	"\benrolled\x18\x01 \x01(\v2\x10.plimsoll.NoticeR\benrolled\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12(\n" +

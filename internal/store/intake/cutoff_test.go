@@ -392,6 +392,27 @@ func TestRetentionKeepsTheWindowsWhoseLateEventsABillerHasYetToBill(t *testing.T
 	}
 }
 
+// The position is the first event of the biller's open window, which has landed before anybody is passed.
+func TestBug6034RetentionKeepsAWindowThatWasCutAfterTheBillersPosition(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	here, away := hosts[0], hosts[1]
+	first := r.index + 1
+	here.send(r.now.Wall, r.now.Wall)
+	r.keepUp(time.Second, here)
+	closed := r.now.Wall.Window(r.id.Window)
+	position := Registration{Name: "tally", Owner: "db", Cursor: cell.Cursor{Index: r.index + 1}, ClosedThrough: closed}
+	here.send(r.now.Wall, r.now.Wall)
+	r.keepUp(4*time.Second, here)
+	r.billerAt(position.Cursor.Index)
+	r.check(r.ask(func(done func(error), now clock.Now) {
+		r.leader.Register(position, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
+	}))
+	r.keepUp(2*time.Second, here, r.connect(away.again()))
+	if l := r.follower.applied; l.Keep(0) > first || l.KeepWithoutReaders(0) <= first {
+		t.Fatalf("the sealed window begins at entry %d, and retention keeps those from %d", first, l.Keep(0))
+	}
+}
+
 func TestAFullStoreThatOnlyACloseCanFreePassesTheHostsThatWaitForRoom(t *testing.T) {
 	r, hosts := newCutoffRig(t, 1)
 	r.leader.cfg.Retain = time.Second

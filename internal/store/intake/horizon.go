@@ -35,8 +35,8 @@ func (c *Core) pastHorizon(at event.Time) bool {
 }
 
 // cutoffRests reports whether the horizon has stopped a cutoff that is billed ahead of the watermark. That then waits for the returning
-// hosts, and no later window begins. Retention keeps the windows that were unsealed at a biller's position, which is the first event
-// of its open window. If that event were a horizon ahead of the watermark, a return would need twice the room.
+// hosts, and no later window begins. If it kept ahead of them, retention could free nothing until the next cut, which needs
+// room for the other hosts' events.
 func (c *Core) cutoffRests() bool {
 	head := c.term.head
 	return head.Cutoff() > head.Watermark() && c.outgrowsRoom(c.term.cellClock, true) && head.BilledAtCutoff()

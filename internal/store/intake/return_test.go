@@ -45,6 +45,9 @@ func (c *smallCell) step() {
 	if !c.gathers || c.follower.applied.Producer(c.here.id).Seq == c.here.seq {
 		up.Batch, c.unsent = c.here.batch(c.now.Wall, c.unsent...), nil
 	}
+	if len(c.unsent) > 0 && c.now.Wall.Sub(c.unsent[0]) > time.Second {
+		up.Report.BacklogBytes = uint64(len(c.unsent))
+	}
 	checker := NewChecker(c.here.id, c.id.Window)
 	checker.Retain = c.retain
 	c.leader.Receive(c.here.session, checker.Check(up), c.now)

@@ -29,8 +29,8 @@ func (l *Ledger) AwaitsCut(retain, window time.Duration) bool {
 	caughtUp := func(d *wire.Database) bool {
 		return atCutoff(d) && event.Time(d.ClosedThrough) >= l.Cutoff().Window(window)
 	}
-	afterCut := func(index uint64) uint64 {
-		if l.FirstUnsealedAt(index) < index {
+	afterCut := func(r *wire.ReaderPosition) uint64 {
+		if l.NeededAtCutoff(r) < r.Index {
 			return math.MaxUint64
 		}
 		return l.before(l.watermark.Window(window))

@@ -24,15 +24,15 @@ const (
 // that a registered reader has not passed or may read again, or that has an event of an unsealed window.
 // A negative retain says that even the last entry is too old, marked or not. If nothing else needs an entry, Keep is then math.MaxUint64.
 func (l *Ledger) Keep(retain time.Duration) uint64 {
-	return l.keep(retain, func(index uint64) uint64 { return min(index, l.FirstUnsealedAt(index)) })
+	return l.keep(retain, l.NeededAtCutoff)
 }
 
-// keep is Keep, with what a biller at the cutoff needs at its position.
-func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uint64 {
+// keep is Keep, with what a biller at the cutoff needs.
+func (l *Ledger) keep(retain time.Duration, needs func(*wire.ReaderPosition) uint64) uint64 {
 	keep := l.KeepWithoutReaders(retain)
 	for _, r := range l.readers {
-		if l.billsLateEvents(r.Owner, event.Time(l.passingAt(r.Index).GetUnsealed())) {
-			keep = min(keep, needs(r.Index))
+		if l.billsLateEvents(r.Owner, event.Time(l.firstUnbilledPassing(r).GetUnsealed())) {
+			keep = min(keep, needs(r))
 		} else {
 			keep = min(keep, r.Index)
 		}
@@ -40,21 +40,23 @@ func (l *Ledger) keep(retain time.Duration, needs func(index uint64) uint64) uin
 	return keep
 }
 
-// FirstUnsealedAt returns an entry from before the windows that were unsealed at index, or index if no host was passed there.
-// A biller at the cutoff has closed those windows. But to bill their late events it may read them again, as waiting would not have to.
-func (l *Ledger) FirstUnsealedAt(index uint64) uint64 {
-	if m := l.passingAt(index); m != nil {
-		return cmp.Or(m.OpenFrom, l.before(event.Time(m.Unsealed)))
+// NeededAtCutoff returns the first entry that a biller at the cutoff needs. It has closed some windows that were unsealed.
+// But to bill their late events it may read them again, as waiting would not have to.
+func (l *Ledger) NeededAtCutoff(r *wire.ReaderPosition) uint64 {
+	if m := l.firstUnbilledPassing(r); m != nil {
+		return min(r.Index, cmp.Or(m.OpenFrom, l.before(event.Time(m.Unsealed))))
 	}
-	return index
+	return r.Index
 }
 
-// passingAt returns the mark that says which windows were unsealed at index, or nil if no host was passed there.
-func (l *Ledger) passingAt(index uint64) *wire.LedgerMark {
-	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > index })
-	for _, near := range l.marks[max(next-1, 0):min(next+1, len(l.marks))] {
-		if near.Unsealed != 0 {
-			return near
+// firstUnbilledPassing returns the first mark after which late events could fall due in a window that r has not closed, or nil.
+// Where the reader or the marks do not say that, it goes by the reader's position.
+func (l *Ledger) firstUnbilledPassing(r *wire.ReaderPosition) *wire.LedgerMark {
+	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].Index > r.Index })
+	for i, m := range l.marks {
+		near := i == next-1 || i == next
+		if told := m.DueIn != 0 && r.ClosedThrough != 0; told && m.DueIn >= r.ClosedThrough || !told && near && m.Unsealed != 0 {
+			return m
 		}
 	}
 	return nil
@@ -124,16 +126,19 @@ func (l *Ledger) Recent(first uint64, limit time.Duration) (index uint64, age ti
 	return first, 0
 }
 
-// mark also marks each change of Unsealed, since a return can fill a small store within markEvery.
+// mark also marks each change of Unsealed or DueIn, since a return can fill a small store within markEvery.
 func (l *Ledger) mark(index uint64, window time.Duration) {
-	now, unsealed := int64(l.clock), int64(event.Unset)
+	now := int64(l.clock)
+	var unsealed, dueIn int64
 	if l.cutoff.at != event.Unset {
-		unsealed = int64(l.watermark.Window(window))
+		unsealed, dueIn = int64(l.watermark.Window(window)), int64(l.cutoff.at.Window(window))
 	}
-	if n := len(l.marks); n > 0 && now-l.marks[n-1].Time < markEvery.Microseconds() && unsealed == l.marks[n-1].Unsealed {
-		return
+	if n := len(l.marks); n > 0 {
+		if last := l.marks[n-1]; now-last.Time < markEvery.Microseconds() && unsealed == last.Unsealed && dueIn == last.DueIn {
+			return
+		}
 	}
-	m := &wire.LedgerMark{Index: index, Time: now, Unsealed: unsealed}
+	m := &wire.LedgerMark{Index: index, Time: now, Unsealed: unsealed, DueIn: dueIn}
 	if unsealed != 0 {
 		m.OpenFrom = l.openFrom(index)
 	}
@@ -154,9 +159,11 @@ func covering(m, next *wire.LedgerMark) *wire.LedgerMark {
 	if m.DefinedFrom == 0 && next.DefinedFrom != 0 {
 		m = withDefinedFrom(m, next.DefinedFrom)
 	}
-	if m.Unsealed == 0 && next.Unsealed != 0 {
+	if next.Unsealed != 0 {
 		m = proto.CloneOf(m)
-		m.Unsealed, m.OpenFrom = next.Unsealed, next.OpenFrom
+		if m.DueIn = next.DueIn; m.Unsealed == 0 {
+			m.Unsealed, m.OpenFrom = next.Unsealed, next.OpenFrom
+		}
 	}
 	return m
 }

@@ -163,21 +163,23 @@ func (h *history) checkFrameCuts(s source, from cell.Cursor, frame *wire.ReadFra
 	}
 }
 
-// checkKeptForLateEvents fails a replica that would not keep, for a biller at the cutoff, every window that was unsealed at its position.
+// checkKeptForLateEvents fails a replica that would not keep, for a biller at the cutoff, every window whose late events it has yet to bill.
 func (h *history) checkKeptForLateEvents(r *replica) {
 	l, applied := r.intake.Ledger()
 	first := uint64(1) // no earlier entry has an event of an unsealed window
-	for position := uint64(2); position <= min(applied, h.last()); position++ {
-		before := h.entries[position-1]
-		if before.cutoff <= before.watermark || h.entries[position].expanded == nil {
+	for index := uint64(2); index <= min(applied, h.last()); index++ {
+		before := h.entries[index-1]
+		if before.cutoff <= before.watermark || h.entries[index].expanded == nil {
 			continue
 		}
 		unsealed := func(r row) bool { return r.time >= before.watermark.Window(window) }
-		for first < position && !slices.ContainsFunc(h.entries[first].rows, unsealed) {
+		for first < index && !slices.ContainsFunc(h.entries[first].rows, unsealed) {
 			first++
 		}
-		if kept := l.FirstUnsealedAt(position); min(kept, position) > first {
-			fail("cutoff", "for a biller at entry %d, %s would keep the log from %d, and entry %d has an event of an unsealed window", position, r.name, kept, first)
+		for _, biller := range []*wire.ReaderPosition{{Index: index}, {Index: applied, ClosedThrough: int64(before.cutoff.Window(window))}} {
+			if kept := l.NeededAtCutoff(biller); kept > first {
+				fail("cutoff", "for a biller that has yet to bill entry %d, %s would keep the log from %d, and entry %d has an event of a window that was unsealed", index, r.name, kept, first)
+			}
 		}
 	}
 }

@@ -79,7 +79,7 @@ var bugs = []bug{
 	{"room: the cutoff keeps ahead of a return", "store/intake/cutoff.go", "s.account.HasBacklog() && c.cutoffRests():", "false:"},
 	{"room: live events run ahead of a cutoff that rests", "store/intake/horizon.go", "head.Cutoff() && c.cutoffRests()", "head.Cutoff() && false"},
 	{"room: a biller has no time to move its position", "store/intake/cutoff.go", "now.Boot-c.jamBegan >= reportLag", "true"},
-	{"room: a thinned mark forgets that a host was passed", "store/ledger/retention.go", " && next.Unsealed != 0 {", " && false {"},
+	{"room: a thinned mark forgets that a host was passed", "store/ledger/retention.go", "if next.Unsealed != 0 {", "if false {"},
 	{"room: a part is never split again", "store/checked/check.go", "if byLoad.exceededBy(part) {", "if false {"},
 	{"room: a biller keeps the whole return", "store/ledger/retention.go", "cmp.Or(m.OpenFrom, ", "cmp.Or(0, "},
 	{"room: the cutoff goes on with no host", "store/intake/cutoff.go", "case h.Cause == cell.CauseStoreFull:", "case false:"},
@@ -438,6 +438,7 @@ var bugs = []bug{
 	{"cutoff: the feed leaves out an entry that only cuts", "store/feed/selection.go", " || s.Cuts != nil", ""},
 	{"cutoff: the bills move the events of incomplete windows", "agent/shipper/recovery.go", "r.closed = r.closed.Within(complete.With(r.billed))", "_ = complete"},
 	{"cutoff: a passed host takes the bills for proof of a copy", "agent/shipper/outrun.go", "passed.Promised < f.completeBefore", "passed.Promised < f.billedBefore"},
+	{"cutoff: a biller's open window counts as billed", "store/ledger/retention.go", "m.DueIn >= r.ClosedThrough", "m.DueIn > r.ClosedThrough"},
 	{"cutoff: a mark keeps no unsealed window", "store/ledger/retention.go", "m.OpenFrom = l.openFrom(index)", "m.OpenFrom = index"},
 	{"cutoff: a catalog's stride passes a cut", "store/catalog/build.go", "crosses || e.Cuts != nil ||", "crosses ||"},
 
