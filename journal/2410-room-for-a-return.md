@@ -31,9 +31,11 @@ With the full allowance, the return still stopped at 62,084 of 120,000 events. F
 | And the cutoff waits for the returning host | Right on real processes. In the seeded test, over a third of 100 returns named a healthy host, since live events still ran ahead. |
 | And no later window begins | All of 400 seeds pass. |
 | Without the marks' new field, since a planted bug showed no need for it | Wrong. On real processes the store jammed once on busy cores, and when the host paused in its return. A host that leaves again is passed again, so the test now has those, and all 100 of them jammed. |
-| With the field again | All drain. In 16 of those 100, a close that frees the store names the healthy host. |
+| With the field again | All drain. On real processes, 2 of 30 runs on busy cores named the healthy hosts. |
+| The cell goes by the late events that are not yet billed, and not by the position ([bug 6034](bugs/bug-6034-retention-missed-a-pass-after-the-billers-position.md)), and the cutoff does not wait | The first five real runs drained, and all named the healthy hosts. |
+| **All of these together** | 30 of 30 real runs name no healthy host. Every seed drains. In 14 of the 100 whose host leaves again, a close that frees the store names the healthy one. |
 
-Release 0.6.0 ignores the field, and a mark without it is read as before.
+Release 0.6.0 ignores the new fields, and a mark without them is read as before.
 
 So the cutoff *rests* once the horizon has stopped it, until the watermark has caught up. Bills were waiting for the horizon in any case. The biller's pacing is off meanwhile: it takes up late events only as the cutoff moves, so each would wait for the other.
 

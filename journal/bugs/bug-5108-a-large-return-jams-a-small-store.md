@@ -12,6 +12,6 @@
 
 **Cost.** In an absence longer than `--retain`, bills stop up to 256 s sooner. In a store of under 340 MiB that is after `--retain`, or a second for each free 32 MiB. Appends with `--ack landed` then wait too.
 
-**What is left.** In a larger store, a host that saved more than the room set aside and 1 MiB a second still jams it. So does a host with grants that saved more than 1 MiB a second. That needs a way to drop sealed windows from the middle of the log, as bug 2078 does.
+**What is left.** In a larger store, a host that saved more than the room set aside and 1 MiB a second still jams it. So does a host with grants that saved more than 1 MiB a second. That needs a way to drop sealed windows from the middle of the log, as bug 2078 does. If a host leaves again during its return, the close that frees the store may name healthy hosts.
 
 **Tests.** `TestBug5108AReturnLargerThanTheStoreDrainsAtTheCutoff`, and `TestBug5108AnyReturnDrainsPastABillerAtTheCutoff` with `-return-seeds N`. `TestBug5108AReturnBeyondItsAllowanceDrainsAtTheCutoff` expects the failure that is left.
