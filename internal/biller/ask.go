@@ -36,7 +36,7 @@ func (b *biller) askWhile(ctx context.Context, request func(context.Context) err
 		if err == nil || ctx.Err() != nil || !late && !mayPass(err) {
 			return err
 		}
-		if late {
+		if b.failedAt.Store(time.Now().UnixNano()); late {
 			limit *= 2 // with no end, as an upgrade is one request
 		}
 		if late || pause == firstPause || pause == longestPause {

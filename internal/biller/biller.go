@@ -173,6 +173,7 @@ type biller struct {
 	committing  atomic.Int64                  // the end of the last window that was queued for its commit, likewise
 	published   atomic.Int64                  // closed.Whole, for the other stages
 	keptThrough atomic.Int64                  // the end of the last checkpoint, likewise
+	failedAt    atomic.Int64                  // when a request to the database last did, in Unix nanoseconds
 	writing     atomic.Pointer[writer]        // that of the pass, or nil
 }
 

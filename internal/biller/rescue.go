@@ -15,8 +15,8 @@ import (
 // saves the sealed slices. That can take minutes, and the operator's next step would end it. So a biller that is told to stop
 // first finishes its rescue, and one that is given --lost-cell first waits for the others'.
 
-// rescuePatience is how long a rescue may come no nearer, and still be waited for.
-const rescuePatience = 15 * time.Second
+// A rescue is waited for until it has come no nearer for rescuePatience, as long as its requests have. That is shorter while those fail.
+const rescuePatience, failingRescuePatience = patience, 15 * time.Second
 
 type rescue struct {
 	through atomic.Int64 // which a checkpoint must reach
@@ -31,10 +31,17 @@ func (w *writer) beginRescue(through event.Time) (stored func()) {
 	return func() { w.rescue.storing.Store(false) }
 }
 
+func (w *writer) owesRescue() bool {
+	return w.rescue.storing.Load() || w.keptThrough.Load() < w.rescue.through.Load()
+}
+
 // isRescuing reports whether a rescue is unfinished, and has lately come nearer.
 func (w *writer) isRescuing() bool {
-	unfinished := w.rescue.storing.Load() || w.keptThrough.Load() < w.rescue.through.Load()
-	return unfinished && (w.labour.writing.hasAdvanced(rescuePatience) || w.labour.billing.hasAdvanced(rescuePatience))
+	within := rescuePatience
+	if time.Since(time.Unix(0, w.failedAt.Load())) < failingRescuePatience {
+		within = failingRescuePatience
+	}
+	return w.owesRescue() && (w.labour.writing.hasAdvanced(within) || w.labour.billing.hasAdvanced(within))
 }
 
 // awaitStop returns once the process has been told to stop and no rescue is under way, or once ctx ends.
@@ -45,18 +52,27 @@ func (b *biller) awaitStop(ctx, process context.Context) {
 	case <-process.Done():
 	}
 	w := b.writing.Load()
-	if w == nil || !w.isRescuing() {
+	if w == nil {
 		return
 	}
-	b.Log.Warn("stopping once all that was read of a silent cell is saved; if that cell is destroyed, a kill now loses some of its events")
+	if w.isRescuing() {
+		b.Log.Warn("stopping once all that was read of a silent cell is saved; if that cell is destroyed, a kill now loses some of its events")
+	}
 	for w.isRescuing() && b.writing.Load() == w && clock.Sleep(ctx, vigil.Interval/4) {
+	}
+	if w.owesRescue() {
+		b.Log.Error("stopping before all that was read of a silent cell could be saved; if that cell is destroyed, some of its events are lost")
 	}
 }
 
 // awaitRescues waits until no other biller is working. One that lacks a cell soon has no other work than its rescue.
+// It returns errRepinned once a silent cell has answered, since that must not be given up.
 func (b *biller) awaitRescues(ctx context.Context) error {
 	for toldAt := (time.Time{}); ; clock.Sleep(ctx, vigil.Interval) {
 		working, err := query(ctx, b, func(ctx context.Context) (bool, error) { return vigil.AnyIsWorking(ctx, b.db) })
+		if err == nil && len(b.roll.answers) > 0 {
+			err = errRepinned
+		}
 		if err != nil || !working {
 			return cmp.Or(err, ctx.Err())
 		}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -83,7 +84,7 @@ func TestBug5012ALostCellKeepsWhatWasReadOfItThoughSavingIsSlow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				x := newSilence(t, rescuePatience-time.Second, c.memory)
+				x := newSilence(t, 14*time.Second, c.memory)
 				config := c.then(x)
 				if billed := x.loseCell(config); billed != 3590*time.Second {
 					t.Errorf("the sandbox is billed %v", billed)
@@ -96,16 +97,58 @@ func TestBug5012ALostCellKeepsWhatWasReadOfItThoughSavingIsSlow(t *testing.T) {
 
 func TestAStopWaitsForNoRescueThatStandsStill(t *testing.T) {
 	t.Parallel()
+	for failures, want := range []time.Duration{rescuePatience, failingRescuePatience} {
+		synctest.Test(t, func(t *testing.T) {
+			log := new(member)
+			b, began := &biller{Config: Config{Log: slog.New(slog.NewTextHandler(log, nil))}}, time.Now()
+			w := &writer{biller: b}
+			b.writing.Store(w)
+			w.beginRescue(minute(1))()
+			time.Sleep(time.Second)
+			b.failedAt.Store(int64(failures) * time.Now().Add(time.Second).UnixNano())
+			process, stop := context.WithCancel(t.Context())
+			stop()
+			b.awaitStop(t.Context(), process)
+			if waited := time.Since(began); waited.Round(time.Second) != want || !log.hasLogged("stopping before") {
+				t.Errorf("it waited %v, and %s", waited, log.story())
+			}
+		})
+	}
+}
+
+func TestBug6200AStopWaitsForASaveThatShowsNoProgressForMostOfAMinute(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		b, began := &biller{Config: Config{Log: slog.New(slog.DiscardHandler)}}, time.Now()
-		w := &writer{biller: b}
-		b.writing.Store(w)
-		w.beginRescue(minute(1))()
-		process, stop := context.WithCancel(t.Context())
-		stop()
-		b.awaitStop(t.Context(), process)
-		if waited := time.Since(began); waited.Round(time.Second) != rescuePatience {
-			t.Errorf("it waited %v", waited)
+		x := newSilence(t, 50*time.Second, busyTail)
+		x.stop()
+		if billed := x.loseCell(x.config); billed != 3590*time.Second {
+			t.Errorf("the sandbox is billed %v", billed)
+		}
+	})
+}
+
+// revived is a cell that answers from a time on.
+type revived struct {
+	*fakeCell
+	at time.Time
+}
+
+func (c revived) Status(ctx context.Context) (cell.Status, error) {
+	if time.Now().Before(c.at) {
+		return destroyed{name: c.Cell()}.Status(ctx)
+	}
+	return c.fakeCell.Status(ctx)
+}
+
+func TestBug6201ACellThatAnswersWhileLostCellWaitsIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		x := newSilence(t, 14*time.Second, busyTail)
+		cells, config := cellsOf(x.h, 1), x.config
+		config.LostCells = []string{second}
+		err := runFor(t, config, cells[0], revived{cells[1], time.Now().Add(cellPatience + 3*time.Second)})
+		if err == nil || !strings.Contains(err.Error(), "that cell answers") || pinOf(t, config).Cells[1].Dropped() {
+			t.Errorf("it ends with %v, and the cells are %+v", err, pinOf(t, config).Cells)
 		}
 	})
 }

@@ -12,7 +12,7 @@
 
 **Fix.** A silent cell always asks for a save, which is made as soon as the sealed slices are billed. The window cannot close without that cell anyway.
 
-**Second fix.** A large state takes longer to save than the manual's 5 s: ten million sandboxes are 1.2 GB. The operator's next step ended that save, whether it was a restart or a second biller with `--lost-cell`. Now a biller that is told to stop first finishes the tail and the save, for as long as they come nearer within 15 s. `--lost-cell` waits while any other biller says that it is working. A tail also keeps its sealed batches back to the last checkpoint while it fits in its memory and in 32 MiB, so a quiet cell needs no save at all. Tails are stored 8 MiB to a round trip, and no longer 64 KiB.
+**Second fix.** A large state takes longer to save than the manual's 5 s: ten million sandboxes are 1.2 GB. The operator's next step ended that save, whether it was a restart or a second biller with `--lost-cell`. Now a biller that is told to stop first finishes the tail and the save, for as long as they come nearer within a minute. `--lost-cell` waits while any other biller says that it is working. A tail also keeps its sealed batches back to the last checkpoint while it fits in its memory and in 32 MiB, so a quiet cell needs no save at all. Tails are stored 1 MiB to a round trip, and no longer 64 KiB.
 
 **Cost.** Up to 32 MiB for each cell, within the 1/64 of `--memory` that tails already had. A stop can take as long as a save. A second signal still ends it.
 

@@ -24,7 +24,7 @@ func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest e
 		if err := tx.QueryRowContext(ctx, "SELECT count(*) FROM tails WHERE slot = $1", int64(slot)).Scan(&number); err != nil || number > 0 {
 			return cmp.Or(err, errMoved)
 		}
-		const together = 128 // pages in one round trip
+		const together = 16 // pages in one round trip, which is also a step of progress
 		some := &table{name: "tails"}
 		store := func() error {
 			defer func() { some.rows = nil }()

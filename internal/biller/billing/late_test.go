@@ -145,3 +145,19 @@ func TestBug6061ASliceOfManyTurnsReadsTheArchiveOnce(t *testing.T) {
 		t.Errorf("it bills %d s, and reads %d pages of an archive of %d", billed, x.read, pages)
 	}
 }
+
+// The departures hold about 40,000 names, and more than that leave in time while the host is away.
+func TestBug6160ANewLateNameAsksNoArchiveHoweverManyHaveLeft(t *testing.T) {
+	x := newReturnedBook(t, 4<<20)
+	for n := range 8 {
+		x.land(x.now, 30, namesOf(n, 10_000)...)
+	}
+	if billed := x.land(billingtest.Start, 30, namesOf("late", 1000)...); billed != 30_000 {
+		t.Fatalf("the late names are billed %d s", billed)
+	}
+	var wrong error
+	if x.read > 0 {
+		wrong = fmt.Errorf("%d pages of the archive are read", x.read)
+	}
+	testkit.KnownBug(t, 6160, wrong)
+}
