@@ -1247,7 +1247,6 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [6101](bug-6101-many-deaths-forgot-the-list.md) | trackers | closed | after very many deaths, an end as of now charged the absence |  |
 | [6102](bug-6102-a-yes-to-a-new-run-charged-the-absence.md) | trackers | closed | a yes to a new run charged the dead run's absence |  |
 | [6103](bug-6103-an-unbilled-tenants-sent-row-was-not-compared.md) | deliver | closed | a sent row was no longer compared once its tenant was `unbilled` |  |
-| [6104](bug-6104-a-stop-just-before-its-take-stayed-listed.md) | agent | closed | a stop that was dated just before its take left the sandbox listed |  |
 | [6105](bug-6105-the-example-biller-printed-long-numbers.md) | examples | closed | the example biller printed integers that a reader may round |  |
 | [6106](bug-6106-a-repeated-take-had-no-early-notes.md) | trackers | closed | an assumed end was listed though a history had overruled it |  |
 | [6107](bug-6107-three-faults-of-the-leaving-scenario.md) | tests | closed | the black-box scenario `leaving` failed a product that was right |  |
