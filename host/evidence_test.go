@@ -129,6 +129,36 @@ func TestBug5020AChangeThatIsDatedJustBeforeTheLastFollowsIt(t *testing.T) {
 	}
 }
 
+// A name starts again 0.3 s after its end. The start is saved first, and the end reaches only the next tracker.
+func TestBug5962ALateEndIsNotMovedBehindTheNextStart(t *testing.T) {
+	for _, history := range []string{"the second start", "nothing", "all, in two parts"} {
+		t.Run(history, func(t *testing.T) {
+			s := newScene(t)
+			first := s.confirm(s.named(Start, 1))
+			s.pass(2 * time.Second)
+			end := s.named(End, 0)
+			s.advance(300 * time.Millisecond)
+			second := s.confirm(s.named(Start, 1))
+			s.idle(2 * time.Second)
+			switch history {
+			case "the second start":
+				testkit.Check(t, s.restart(tracker.Config{}, true, second))
+			case "nothing":
+				testkit.Check(t, s.restart(tracker.Config{}, true))
+			default:
+				s.tracker = tracker.NewCore(tracker.Config{Lease: sceneLease}.Connect(s.machine), s.read())
+				s.tracker.Replay([]Change{first, end})
+				s.send(s.random)
+				testkit.Check(t, s.restart(tracker.Config{}, true, first, end, second))
+			}
+			s.confirm(end)
+			s.pass(10 * time.Second)
+			ran := between(first, end) + between(second, s.confirm(s.named(End, 0)))
+			s.wantBill(usage{ran, ran, 0})
+		})
+	}
+}
+
 func TestBug5021AStopFromBeforeARecordedResizeKeepsItsTime(t *testing.T) {
 	for _, lag := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
 		for _, step := range []Step{End, Hibernate} {

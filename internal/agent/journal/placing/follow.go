@@ -25,7 +25,7 @@ func (pl *Placer) follow(given, placed *event.Event, result *placement, a *Appen
 	name, t := running.NameOf(given), retime.Billed(placed)
 	last := a.changed[name]
 	// The list's last change may be a later one, which the append gives again.
-	if result.seq > a.repeats[name] && pl.list.SpellOf(name) == a.Spell {
+	if result.seq > a.repeats[name] && pl.list.SpellOf(name) == a.Spell && !pl.endsEarlierRun(given, t) {
 		last = max(last, pl.list.LastChange(name))
 	}
 	if last > t && last.Sub(t) <= given.Hints.Follows {
@@ -38,4 +38,10 @@ func (pl *Placer) follow(given, placed *event.Event, result *placement, a *Appen
 		a.changed = map[running.Name]event.Time{}
 	}
 	a.changed[name] = max(a.changed[name], t)
+}
+
+// endsEarlierRun applies event.Hints.AfterTake to a change of some time.
+func (pl *Placer) endsEarlierRun(given *event.Event, t event.Time) bool {
+	last := pl.list.LastTurn(running.NameOf(given))
+	return given.Hints.AfterTake && last.Live && last.Twice && last.At < t
 }
