@@ -585,6 +585,18 @@ func TestBug5927ARebootChargesNoRunThatAnEarlierTrackerHasEnded(t *testing.T) {
 	}
 }
 
+func TestBug5967AnEndFromBeforeASlowStartHadEndedOnlyClearsUp(t *testing.T) {
+	s := newScene(t)
+	start := s.confirm(s.named(Start, 1))
+	s.idle(time.Minute)
+	end := s.named(End, 0)
+	end.Unnamed = true
+	s.idle(time.Second)
+	testkit.Check(t, s.restart(tracker.Config{}, false, start))
+	s.confirm(end)
+	s.wantBill(usage{})
+}
+
 func TestBug5960AYesOrResizeOverrulesAWrongListAfterALateResize(t *testing.T) {
 	for _, resizes := range []bool{false, true} {
 		s := newScene(t)

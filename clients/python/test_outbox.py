@@ -192,6 +192,13 @@ class OutboxTest(unittest.TestCase):
                 outbox.settle([entry], [], 0)
                 self.assertEqual((outbox.may_run(NAMES[0]), outbox.running()), (False, []))
 
+    def test_bug_5965_a_start_is_known_by_its_id_though_the_history_rounded_it(self) -> None:
+        start, now = Change(NAMES[0], "start", EPOCH + timedelta(seconds=0.5), Size(1), id="1"), EPOCH + timedelta(seconds=10)
+        outbox = Outbox(1, [replace(start, at=EPOCH)], [], 0, now)
+        outbox.started([])
+        outbox.record(start, 0, now)
+        self.assertEqual((outbox.may_run(NAMES[0]), outbox.running()), (False, []))
+
     def test_bug_5928_an_old_start_stays_out_of_the_history_however_often_it_is_given(self) -> None:
         outbox, now = Outbox(1, [], [], 0, EPOCH), EPOCH + timedelta(seconds=9)
         start, end = Change(NAMES[0], "start", EPOCH + timedelta(seconds=1), Size(1)), Change(NAMES[0], "end", EPOCH + timedelta(seconds=2))

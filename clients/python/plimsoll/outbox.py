@@ -34,7 +34,8 @@ class Entry:
         self.refusal: Error | None = None
 
     def repeats(self, other: "Entry") -> bool:
-        return (self.id, self.at, self.json["step"]) == (other.id, other.at, other.json["step"])
+        """A history may have rounded the time of a change that has an id."""
+        return self.id == other.id and (bool(self.id) or (self.at, self.json["step"]) == (other.at, other.json["step"]))
 
 
 @dataclass
@@ -132,7 +133,7 @@ class Outbox:
         clock_stepped_back = time < latest.at
         repeats = sandbox.unnamed and any(entry.repeats(kept) for kept in sandbox.kept)
         entry.in_history = not repeats and (latest.is_followed_by(entry) or clock_stepped_back)
-        follows_list = self._follows_list(change, entry)
+        follows_list = not repeats and self._follows_list(change, entry)
         if entry.stops:
             entry.unnamed = sandbox.unnamed and follows_list
         elif follows_list or entry.takes and entry.in_history:  # a take may have raced the list

@@ -48,8 +48,9 @@ export class Entry {
     return this.change.step === "meter";
   }
 
+  /** A history may have rounded the time of a change that has an id. */
   repeats({ at, change }: Entry): boolean {
-    return this.at === at && this.change.step === change.step && this.change.id === change.id;
+    return this.change.id === change.id && (Boolean(change.id) || (this.at === at && this.change.step === change.step));
   }
 }
 
@@ -171,8 +172,9 @@ export class Outbox {
     const repeats = sandbox.unnamed && sandbox.kept.some((kept) => entry.repeats(kept));
     entry.inHistory = !repeats && (follows(entry, latest) || clockSteppedBack);
     const mayHaveRacedList = takes(change) && entry.inHistory;
-    if (stops(change)) entry.unnamed = sandbox.unnamed && this.#followsList(entry);
-    else if (mayHaveRacedList || this.#followsList(entry)) sandbox.unnamed = false;
+    const followsList = !repeats && this.#followsList(entry);
+    if (stops(change)) entry.unnamed = sandbox.unnamed && followsList;
+    else if (mayHaveRacedList || followsList) sandbox.unnamed = false;
     if (entry.inHistory) sandbox.advanceTo(entry);
     this.#followAnswers(sandbox, entry);
     sandbox.queued++;

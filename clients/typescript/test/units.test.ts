@@ -374,6 +374,13 @@ test("bug 5925: a change of the past does not say that an unnamed sandbox runs",
   }
 });
 
+test("bug 5965: a start is known by its id though the history rounded it", () => {
+  const outbox = new Outbox(1, [{ ...changeAt("sb", "start", 1n), id: "1" }], [], 0, 10n);
+  outbox.started([]);
+  const { key } = outbox.record({ ...changeAt("sb", "start", 2n), id: "1" }, 0, 10n);
+  assert.deepEqual([outbox.mayRun(key), outbox.running()], [false, []]);
+});
+
 test("bug 5928: an old start stays out of the history however often it is given", () => {
   const outbox = new Outbox(1, [], [], 0, 0n);
   const start = changeAt("sb", "start", 1n);

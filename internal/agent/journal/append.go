@@ -252,7 +252,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	if fresh > 0 && fresh < count {
 		noteRepeats(&common, events, saved)
 	}
-	recalledUpTo, mayLackRuns, suspended := j.ids.RecalledUpTo(), j.mayLackRuns(), j.clocks.LastSuspension()
+	recalledUpTo, mayLackRuns := j.ids.RecalledUpTo(), j.mayLackRuns()
+	suspended, unplaced := j.clocks.LastSuspension()
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -270,7 +271,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 				j.amend(e, &placed, &saved[i])
 			}
 			unsure := how.Presumed || j.isUnsureOfOutage(&placed, how.DownUnchecked) || mayLackRuns && j.mayResumeUnknownRun(e, saved[i].Seq) ||
-				j.sandboxes.SpansSuspension(&placed, suspended)
+				j.sandboxes.SpansSuspension(&placed, suspended, unplaced)
 			if j.Level() < level.Named {
 				placed.Down = event.Unset
 			}

@@ -430,6 +430,23 @@ func TestBug3305ALongSuspensionThatNoJournalSawIsFree(t *testing.T) {
 	testkit.KnownBug(t, 3305, wrong)
 }
 
+func TestBug5966ALaterSuspensionsNoteHidesNoneFromTheJournalsAbsence(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(plainEvent(event.Claim, "s", 0))
+	r.NoteAlive(r.now)
+	r.must(r.Close())
+	r.elapse(19 * time.Second)
+	r.now.Suspended = 15 * time.Second
+	r.reopen()
+	r.passAwake(3 * time.Second)
+	r.suspend(0, 7*time.Second)
+	r.elapse(time.Second)
+	r.saveAwake(plainEvent(event.Reap, "s", 0))
+	if charged, listed := r.billOf("s"); charged != 8*time.Second && !listed {
+		t.Errorf("8 s are charged as %v, with no mark", charged)
+	}
+}
+
 // backfill saves events whose times are by the journal's clock.
 func (r *rig) backfill(events ...event.Event) {
 	_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, Slice(events), make([]dedupe.Saved, len(events)), r.now)

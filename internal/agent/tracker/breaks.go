@@ -210,7 +210,7 @@ func (c *Core) renewHistory(s *sandbox) {
 			continue
 		}
 		breaks := c.lastBreaks(c.breaksSeen - int(before))
-		if !k.kind.IsStop() {
+		if !k.kind.IsStop() && !c.heldSigns.ended[k.tag] {
 			c.renewAtResumes(s, breaks[:max(len(breaks)-superseded, 0)], k)
 		}
 		superseded = max(superseded, len(breaks))

@@ -74,12 +74,12 @@ func (c *Core) assumeDeath(s *sandbox, wasListed bool) {
 
 // clearsUp reports whether a change is a stop that is dated after the daemon left its sandbox out of the running ones.
 // Such a stop does not show that the sandbox ran until then, and a history's heard note must not make it seem so.
-// Only a client can tell such a stop in a history, or once its agent has restarted.
+// Only a client can tell such a stop in a history, from before the start had ended, or once its agent has restarted.
 func (c *Core) clearsUp(s *sandbox, p *Pending, unnamed bool) bool {
 	switch {
 	case !p.step.Stops():
 		return false
-	case unnamed && (p.history || c.cfg.Resumed):
+	case unnamed:
 		return true
 	case p.history || c.clockWasWrong && !p.prompt || p.event.Time <= c.lastAssumed.Time:
 		return false

@@ -3,6 +3,7 @@ package tracker
 import (
 	"cmp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -106,5 +107,21 @@ func TestBug6101AnEndAsOfNowChargesNoAbsenceHoweverManySandboxesHaveDied(t *test
 	a.give(End, 101)
 	if got := a.billed(); got != 0 {
 		t.Errorf("%v s are billed", got)
+	}
+}
+
+// The journal has all of the history from a first try, which did not get to its end. The sandbox slept from second 20 to 30.
+func TestBug5968AnEndedRunIsRenewedAtASuspensionThatItsResizeFollowed(t *testing.T) {
+	for resized, renews := range map[float64]int{50: 1, 15: 0} {
+		slept := journal.Break{Down: atSecond(20), Shown: atSecond(20), Up: atSecond(30), Resumed: atSecond(30)}
+		s := newUnstarted(t, journal.Running{Breaks: []journal.Break{slept}})
+		s.cfg.MayHaveID = func(string) bool { return true }
+		s.Replay([]Change{
+			{Name: scripted, Step: Start, At: atSecond(10).Std(), Size: Size{VCPUMilli: 1}},
+			{Name: scripted, Step: Resize, At: atSecond(resized).Std(), Size: Size{VCPUMilli: 2}},
+		})
+		s.appendOne(true)
+		testkit.Must(s.Start(true))
+		s.wantSaved(strings.Repeat("renew ", renews)+"reap", true)
 	}
 }

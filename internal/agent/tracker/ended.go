@@ -14,6 +14,7 @@ import (
 type heldSigns struct {
 	changes []heldChange
 	news    map[tag]bool // the changes of the history that the journal lacked
+	ended   map[tag]bool // the last change of each run that has been ended
 }
 
 type heldChange struct {
@@ -39,20 +40,19 @@ func (c *Core) noteNews(p *Pending) {
 	}
 }
 
-// releaseSigns signs the breaks of every run that has not been ended. An ended one gets no renews after suspensions either.
+// releaseSigns signs the breaks of every run that has not been ended. An ended one gets no renews after its last change either.
 func (c *Core) releaseSigns() {
 	for _, held := range c.heldSigns.changes {
-		if c.wasEnded(held.sandbox, held.tag) {
-			delete(c.breaksBefore, held.tag)
+		if run, next := runOf(inOrder(held.sandbox.changes), held.tag); c.wasEnded(held.sandbox, run, next) {
+			c.heldSigns.ended[run[len(run)-1].tag] = true
 		} else {
 			c.signBreaks(held.sandbox, c.breaksSeen-held.breaksBefore)
 		}
 	}
 }
 
-// wasEnded reports whether an earlier tracker has ended the run of a change with no stop, and the history has nothing against that.
-func (c *Core) wasEnded(s *sandbox, change tag) bool {
-	run, next := runOf(inOrder(s.changes), change)
+// wasEnded reports whether an earlier tracker has ended a run with no stop, and the history has nothing against that.
+func (c *Core) wasEnded(s *sandbox, run []*known, next *known) bool {
 	if len(run) == 0 || slices.ContainsFunc(run, func(k *known) bool { return c.heldSigns.news[k.tag] }) {
 		return false
 	}

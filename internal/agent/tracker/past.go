@@ -68,7 +68,7 @@ func (c *Core) readList(list journal.Running) {
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	c.mayLackRuns = list.Incomplete || list.Behind || list.Recalled
-	c.heldSigns = heldSigns{news: map[tag]bool{}}
+	c.heldSigns = heldSigns{news: map[tag]bool{}, ended: map[tag]bool{}}
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}
 	}

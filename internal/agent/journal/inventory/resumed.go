@@ -64,12 +64,14 @@ func (s *List) MayHaveRunOn(placed *event.Event) bool {
 
 // SpansSuspension reports whether an untracked event is its running sandbox's first after a suspension that began at a time,
 // with no note of it. The suspension is then charged. A Down would also cut all that the sandbox has run since.
-func (s *List) SpansSuspension(placed *event.Event, began event.Time) bool {
-	if began == event.Unset || placed.Tracked || !placed.Type.IsLifecycle() || retime.Billed(placed) <= began {
+// It also takes the last suspension whose place is not known, or Unset. No note of that one precedes such an event, whatever later ones have.
+func (s *List) SpansSuspension(placed *event.Event, began, unplaced event.Time) bool {
+	if began == event.Unset || placed.Tracked || !placed.Type.IsLifecycle() {
 		return false
 	}
 	name := running.NameOf(placed)
-	return s.Covers(name, began) && !s.HasLater(name, began) && s.Slept(name) <= began
+	isFirstAfter := func(t event.Time) bool { return retime.Billed(placed) > t && s.Covers(name, t) && !s.HasLater(name, t) }
+	return isFirstAfter(began) && s.Slept(name) <= began || unplaced != event.Unset && isFirstAfter(unplaced)
 }
 
 // IsFirst reports whether the list has no trace of an event's sandbox, counting the earlier events that it was asked about.

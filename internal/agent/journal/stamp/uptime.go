@@ -192,13 +192,20 @@ func (s *Clocks) downOf(stretch int) event.Time {
 }
 
 // LastSuspension is when the machine was last suspended for over the skew in this boot, or Unset.
-func (s *Clocks) LastSuspension() event.Time {
+// The second result is the same for the suspensions whose place is not known.
+func (s *Clocks) LastSuspension() (last, unplaced event.Time) {
 	for i := len(s.Boots) - 1; i > 0 && s.Boots[i-1].KernelID == s.bootID; i-- {
-		if s.Boots[i].Suspended-s.Boots[i-1].Suspended > s.maxSkew {
-			return s.downOf(i - 1)
+		before, after := &s.Boots[i-1], &s.Boots[i]
+		if slept := after.Suspended - before.Suspended; slept > s.maxSkew {
+			if last == event.Unset {
+				last = s.downOf(i - 1)
+			}
+			if after.Seen-before.To-slept > mostUnseen {
+				return last, s.downOf(i - 1)
+			}
 		}
 	}
-	return event.Unset
+	return last, event.Unset
 }
 
 // Suspension is a time for which the machine slept. Its length is exact, and it is taken to begin at the last look before it.
