@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -108,12 +110,35 @@ func (d *journalDumpCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	var damage error
-	err = j.Walk(max(event.Seq(d.After), j.FirstSeq()-1), func(first event.Seq, count int, events *event.Columns) error {
-		if events == nil {
-			damage = errors.Join(damage, fmt.Errorf("events %d to %d are damaged or missing", first, first+event.Seq(count)-1))
+	dump := func(of *journal.Journal, seqs runs.Range) error {
+		err := of.Walk(seqs.After, func(first event.Seq, count int, events *event.Columns) error {
+			if first > seqs.Through {
+				return io.EOF
+			}
+			count = int(min(event.Seq(count), seqs.Through-first+1))
+			if events == nil {
+				damage = errors.Join(damage, fmt.Errorf("events %d to %d are damaged or missing", first, first+event.Seq(count)-1))
+				return nil
+			}
+			if count < events.Len() {
+				events.Truncate(count)
+			}
+			return errors.Join(out.Write(export.Batch{Producer: of.Producer(), FirstSeq: first, Columns: events}), ctx.Err())
+		})
+		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		return errors.Join(out.Write(export.Batch{Producer: j.Producer(), FirstSeq: first, Columns: events}), ctx.Err())
-	})
+		return err
+	}
+	for _, p := range j.State().Past {
+		for _, seqs := range p.LeftOut {
+			if d.After == 0 && err == nil {
+				err = dump(j.View(p), seqs)
+			}
+		}
+	}
+	if err == nil {
+		err = dump(j, runs.Range{After: max(event.Seq(d.After), j.FirstSeq()-1), Through: runs.End})
+	}
 	return errors.Join(err, out.Close(), damage)
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -28,6 +29,33 @@ func (j *Journal) wanted() wal.ByEpoch {
 	if next := j.state.Next; next != nil {
 		wanted[j.state.Epoch] = wanted[j.state.Epoch].With(next.Carry)
 		wanted[next.Earlier.Epoch] = wanted[next.Earlier.Epoch].With(next.Earlier.Carry)
+	}
+	return wanted
+}
+
+// KeepLeftOut records which events of each earlier epoch the cell will never take. They stay on the disk, however old they are,
+// unless only they can make room for an append. No commit job may be under way.
+func (j *Journal) KeepLeftOut(events map[event.Epoch]runs.Ranges) error {
+	state, changed := j.state, false
+	state.Past = slices.Clone(state.Past)
+	for i := range state.Past {
+		p := &state.Past[i]
+		changed = changed || !slices.Equal(p.LeftOut, events[p.Epoch])
+		p.LeftOut = events[p.Epoch]
+	}
+	if !changed {
+		return nil
+	}
+	return j.setState(state)
+}
+
+// wantedOrLeftOut is wanted, with the events of KeepLeftOut.
+func (j *Journal) wantedOrLeftOut() wal.ByEpoch {
+	wanted := j.wanted()
+	for _, p := range j.state.Past {
+		if len(p.LeftOut) > 0 {
+			wanted[p.Epoch] = wanted[p.Epoch].With(p.LeftOut)
+		}
 	}
 	return wanted
 }

@@ -88,10 +88,15 @@ func (j *Journal) rotate() error {
 
 // dropLanded deletes landed segments, oldest first, until it has freed size bytes. It reports
 // whether it freed any. No commit may be being written.
+// Left-out events go only if nothing else can, since those have been billed and an append has not.
 func (j *Journal) dropLanded(size int64) bool {
+	return j.dropLandedBut(j.wantedOrLeftOut, size) || j.dropLandedBut(j.wanted, size)
+}
+
+func (j *Journal) dropLandedBut(wanted func() wal.ByEpoch, size int64) bool {
 	before := j.log.Bytes()
 	for j.state.Epoch != 0 && before-j.log.Bytes() < size {
-		s := j.log.Oldest(j.wanted())
+		s := j.log.Oldest(wanted())
 		if s == nil || !j.history.Landed(s) || s == j.log.Active() && (s.Events() == 0 || j.rotate() != nil) || j.release(s) != nil {
 			break
 		}
@@ -141,7 +146,7 @@ func (j *Journal) Trim(now clock.Now) error {
 
 func (j *Journal) dropOld(now event.Time) error {
 	for {
-		s := j.log.Oldest(j.wanted())
+		s := j.log.Oldest(j.wantedOrLeftOut())
 		if s == nil || s == j.log.Active() || !j.history.Landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -91,4 +92,30 @@ func TestBug5013AnEventThatWasBilledBeforeARecoveryLandsWhenItsDiskTurnsUp(t *te
 		wrong = errors.New("the journal is connected, and readers still lack its event")
 	}
 	testkit.KnownBug(t, 5013, wrong)
+}
+
+func TestBug5980AJournalKeepsTheBilledEventsThatTheCellLacks(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor := w.store.survivor()
+	m.save(1)
+	w.run(10 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.settleRecovery(true)
+	w.run(time.Minute)
+	m.cut = false
+	m.reboot()
+	w.run(10 * time.Second)
+	m.save(1)
+	w.run(10 * time.Second)
+
+	now := m.now()
+	for range 4 {
+		m.check(m.j.Trim(now))
+		now.Wall, now.Boot = now.Wall.Add(time.Hour), now.Boot+time.Hour
+	}
+	if !m.j.ViewOf(1).CanReadAny(runs.Between(0, 1)) {
+		t.Error("the journal has deleted the only copy of the event")
+	}
 }

@@ -68,13 +68,26 @@ func (s *Shipper) keepOwed(now clock.Now) {
 	}
 }
 
-// LeftOut counts the events that a journal which has left still holds and the cell lacks, because an earlier life of the cell
-// had landed them for bills that are closed. Landing them again would bill them twice. It may read the disk.
-func (s *Shipper) LeftOut() (events event.Seq) {
+// keepLeftOut has the journal keep the events of earlier epochs that the cell lacks, because an earlier life of the cell had
+// landed them for bills that are closed. Landing them again would bill them twice. A later recovery's bills may not know of them.
+func (s *Shipper) keepLeftOut() error {
+	leftOut := map[event.Epoch]runs.Ranges{}
+	for _, p := range s.own.State().Past {
+		leftOut[p.Epoch] = p.LeftOut
+	}
+	missing := map[event.Epoch]runs.Ranges{}
 	for _, e := range s.findings.earlier {
-		billed := runs.RangesOf(e.Missing).Within(findingsOf(e.Findings).landedBefore())
-		if view := s.own.ViewOf(event.Epoch(e.Epoch)); view != nil && view.CanReadAny(billed) {
-			events += billed.Count()
+		epoch := event.Epoch(e.Epoch)
+		missing[epoch] = runs.RangesOf(e.Missing).Within(findingsOf(e.Findings).landedBefore().With(leftOut[epoch]))
+	}
+	return s.own.KeepLeftOut(missing)
+}
+
+// LeftOut counts those of keepLeftOut that the journal still holds. It may read the disk.
+func (s *Shipper) LeftOut() (events event.Seq) {
+	for _, p := range s.own.State().Past {
+		if len(p.LeftOut) > 0 && s.own.View(p).CanReadAny(p.LeftOut) {
+			events += p.LeftOut.Count()
 		}
 	}
 	return events

@@ -147,6 +147,9 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	}
 	if s.j == s.own {
 		s.keepOwed(now)
+		if err := s.keepLeftOut(); err != nil {
+			return err
+		}
 	}
 	earlier, _, err := s.planEarlier()
 	if err != nil {

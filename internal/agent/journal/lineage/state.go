@@ -56,6 +56,8 @@ type Past struct {
 	Saved      Position    `json:"saved"`            // its last event
 	Landed     Position    `json:"landed"`           // as far as the journal had seen it land
 	Retired    bool        `json:"retired,omitzero"` // only in version 1
+	// LeftOut is its events that were billed before a recovery, and that the cell lacks. The journal may have the only copy.
+	LeftOut runs.Ranges `json:"left_out,omitempty"`
 }
 
 // Enrolment is an epoch as the journal asks for it, and what the journal has since learnt of it.

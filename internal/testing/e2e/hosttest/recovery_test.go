@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -84,6 +85,11 @@ func TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled(t *testing.T) {
 		l.refused("keep its disk: 100 of its events", "host", "adopt", "--from", h.dir, "--store", l.store)
 	}
 	l.refused("keep its disk: 100 of its events", "host", "retire", "h", "--store", l.store)
+	dump := l.start("journal", "dump", "--dir", h.dir)
+	l.check(dump.wait())
+	if n := strings.Count(dump.output.String(), `"epoch":1,`); n != 100 {
+		t.Errorf("the dump has %d of those events", n)
+	}
 	l.history.excuse(from, to)
 	l.finish()
 	l.wantNotLandedAgain(before, from, to)
