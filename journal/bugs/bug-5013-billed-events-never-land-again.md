@@ -8,7 +8,7 @@
 
 **Cause.** The cell writes off the events in the recovery's bills once their windows have sealed again, since landing them late would bill them twice.
 
-**Fix, in part.** The cell keeps a debt for the events that it wrote off, so the host list now counts them. `host retire` fails and says to keep the disk, as `host adopt` does. The agent warns when it connects. The events still do not land.
+**Fix, in part.** The cell keeps a debt for the events that it wrote off, so the host list now counts them. `host retire` fails and says to keep the disk, as `host adopt` does. The agent warns when it connects, and [keeps them](bug-5980-the-agent-deleted-what-it-said-to-keep.md). The events still do not land.
 
 **Tried.** The journal carried the billed events to an open window, like any others. A reader then got all 111 tokens, and the biller charged 211.
 
