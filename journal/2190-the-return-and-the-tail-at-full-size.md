@@ -107,4 +107,4 @@ Times count from the window's true end, and are of the steady window with the me
 | | The biller's CPU-s for a million events | 0.58, 0.57, 0.55 | **0.61, 1.28, 0.96** |
 | | The biller's MiB | 1,173, 1,321, 1,151 | **1,529, 2,181, 1,593** |
 
-The bold figures are worse, and have not been traced. A return this small does not stall 0.6.0 at the cutoff: both billed it with the next window.
+The bold figures are worse. Only the memory of the return by waiting has been traced. At `948cfa2c` it was 1,592 to 1,717 MiB, against 1,135 to 1,199, and 1,574 to 1,718 without huge pages. On four shared cores, with 32 threads and a smaller fleet, the largest live heap was 658 MB against 528. The profile gave 114 MB of that to abridging the backlog for the transcript, which 0.6.0 never wrote for a backlog. The heap doubles between collections. Nothing was changed, since those bytes are within the transcript's share of `--memory` and spare a small return its saves. A return this small does not stall 0.6.0 at the cutoff: both billed it with the next window.

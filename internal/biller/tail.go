@@ -254,27 +254,58 @@ func (t *tail) takeIfSilent() ([]tailPage, []tailTable, cell.Cursor) {
 }
 
 // keepTails stores the tails of silent cells, while the biller leads.
-func (p *pass) keepTails(ctx context.Context, w *writer) {
+func (p *pass) keepTails(ctx context.Context, w *writer, bookBytes func() int64) {
 	for sweptAt := time.Now(); clock.Sleep(ctx, pinInterval/4); {
 		if w.lastLead.Load() == nil {
 			continue
 		}
-		for slot, t := range p.tails {
-			if p.pin.Cells[slot].Dropped() || !t.hasFallenSilent() {
-				continue
-			}
-			stored := w.beginRescue(event.Time(p.sealedThrough.Load()))
-			p.wantsSave.Store(true) // the tail may begin where the sealed slices end, and so be empty
-			if pages, tables, reach := t.takeIfSilent(); len(pages) > 0 {
-				p.storeTail(ctx, w, slot, pages, tables, reach)
-			}
-			stored()
-		}
+		p.rescueSilent(ctx, w, bookBytes())
 		if time.Since(sweptAt) > time.Minute {
 			sweptAt = time.Now()
 			_ = p.ask(ctx, p.db.SweepTails) // the writer tells of a database that is damaged
 		}
 	}
+}
+
+// rescueSilent stores the tails of the cells that have just fallen silent. Each one's first step comes before any second.
+func (p *pass) rescueSilent(ctx context.Context, w *writer, bookBytes int64) {
+	var stores [2][]func() // by step
+	for slot, t := range p.tails {
+		if p.pin.Cells[slot].Dropped() || !t.hasFallenSilent() {
+			continue
+		}
+		sealed := event.Time(p.sealedThrough.Load())
+		defer w.beginRescue(sealed)()
+		p.wantsSave.Store(true) // the tail may begin where the sealed slices end, and so be empty
+		pages, tables, reach := t.takeIfSilent()
+		steps := stepsToStore(pages, sealed, bookBytes)
+		for i, some := range steps {
+			claimed := reach
+			claimed.Index -= uint64(len(steps) - 1 - i) // so that the next step replaces it
+			stores[i] = append(stores[i], func() { p.storeTail(ctx, w, slot, some, tables, claimed) })
+		}
+	}
+	for _, store := range slices.Concat(stores[:]...) {
+		store()
+	}
+}
+
+// stepsToStore returns the tails to store one after another. The unsealed pages go first and alone, since no save has them.
+// The whole tail follows only if it is shorter than a save of the book, which it shares the link with.
+func stepsToStore(pages []tailPage, sealed event.Time, bookBytes int64) (steps [][]tailPage) {
+	first, bytes := len(pages), 0
+	for i, page := range pages {
+		if bytes += len(page.content) + page.at.length; page.latest >= sealed {
+			first = min(first, i)
+		}
+	}
+	if first < len(pages) {
+		steps = append(steps, pages[first:])
+	}
+	if first > 0 && int64(bytes) <= bookBytes/2 {
+		steps = append(steps, pages)
+	}
+	return steps
 }
 
 func (p *pass) storeTail(ctx context.Context, w *writer, slot int, pages []tailPage, tables []tailTable, reach cell.Cursor) {
