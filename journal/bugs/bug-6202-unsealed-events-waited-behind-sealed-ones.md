@@ -12,4 +12,6 @@
 
 **Cost.** Those pages may be written twice.
 
+The script then passed in one run of two. Its unsealed events are 2.6 MB, and in most runs their generation's table adds 2.1 MB, which is a second of that link. The build from before the fix of 5012 stored the same table in one run of two, and then took as long. That margin is part of [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md).
+
 **Test.** `TestBug6202UnsealedPagesWaitForNoSealedOnes`.
