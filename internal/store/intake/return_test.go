@@ -13,7 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-var returnSeeds = flag.Uint64("return-seeds", 16, "how many returns to a small store to draw")
+var returnSeeds = flag.Uint64("return-seeds", 64, "how many returns to a small store to draw")
 
 // largeReturn is a host that comes back with more than the store holds. Each of its events stands for a MiB of the log.
 type largeReturn struct {
@@ -157,6 +157,32 @@ func TestBug5108AnyReturnDrainsPastABillerAtTheCutoff(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBug5108ACutoffThatTheHorizonHasStoppedRestsUntilTheWatermarkReachesIt(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	here, left := hosts[0], r.now.Wall
+	r.leader.cfg.Retain, r.space = 4*time.Second, testReserve+64<<20
+	r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
+	r.leader.Close(hosts[1].session)
+	for range 20 {
+		here.send(r.now.Wall, r.now.Wall)
+		r.keepUp(time.Second)
+		here.up(&wire.Up{Report: &wire.Report{}})
+	}
+	l := r.follower.applied
+	stopped, away := l.Cutoff(), r.connect(hosts[1].again())
+	landBefore := func(bound event.Time) {
+		away.sendBacklog(1<<20, bound)
+		r.keepUp(500*time.Millisecond, here)
+	}
+	landBefore(left.Add(3 * time.Second))
+	open := l.AllOpen()
+	if last := open[len(open)-1].Start; l.Cutoff() != stopped || last > stopped {
+		t.Fatalf("the cutoff has gone from %v to %v, and the window at %v has begun", stopped, l.Cutoff(), last)
+	}
+	landBefore(r.now.Wall)
+	here.wantLanded(20)
 }
 
 func TestBug5108AReturnBeyondItsAllowanceDrainsAtTheCutoff(t *testing.T) {
