@@ -585,6 +585,24 @@ func TestBug5927ARebootChargesNoRunThatAnEarlierTrackerHasEnded(t *testing.T) {
 	}
 }
 
+func TestBug5970AnEarlierRunsSignsReviveNoEndedRun(t *testing.T) {
+	s := newScene(t)
+	var history []Change
+	for _, step := range []Step{Start, Hibernate, Wake} {
+		history = append(history, s.confirm(s.named(step, 1)))
+		s.pass(1500 * time.Millisecond)
+	}
+	s.idle(time.Minute)
+	testkit.Check(t, s.restart(tracker.Config{}, false, history...))
+	want := billOf(s.events(s.sandbox.Name))
+	s.idle(time.Hour)
+	s.journal.NoteAlive(s.clocks())
+	testkit.Check(t, s.journal.Close())
+	s.powerCycle(time.Minute)
+	testkit.Check(t, s.restart(tracker.Config{}, false, history...))
+	s.wantBill(want)
+}
+
 func TestBug5967AnEndFromBeforeASlowStartHadEndedOnlyClearsUp(t *testing.T) {
 	s := newScene(t)
 	start := s.confirm(s.named(Start, 1))
@@ -616,7 +634,7 @@ func TestBug5960AYesOrResizeOverrulesAWrongListAfterALateResize(t *testing.T) {
 }
 
 func TestBug5963AClientThatResumesAfterARebootRevivesNoEndedRun(t *testing.T) {
-	for _, next := range []string{"a saved start", "a queued start", "an end as of now"} {
+	for _, next := range []string{"a saved start", "a queued start", "a saved wake", "an end as of now"} {
 		t.Run(next, func(t *testing.T) {
 			s := newScene(t)
 			dead := s.confirm(s.named(Start, 1))
@@ -634,12 +652,15 @@ func TestBug5963AClientThatResumesAfterARebootRevivesNoEndedRun(t *testing.T) {
 			switch next {
 			case "a saved start":
 				s.confirm(last)
+			case "a saved wake":
+				last.Step = Wake
+				s.confirm(last)
 			case "an end as of now":
 				last.Step, last.Unnamed = End, true
 			}
 			s.idle(time.Second)
-			testkit.Check(t, s.restart(tracker.Config{Resumed: true}, last.Step == Start, dead, last))
-			if last.Step == Start {
+			testkit.Check(t, s.restart(tracker.Config{Resumed: true}, last.Step.Takes(), dead, last))
+			if last.Step.Takes() {
 				ran += between(last, s.confirm(s.named(End, 0)))
 			}
 			s.wantBill(usage{ran, ran, 0})

@@ -25,5 +25,5 @@
 [Bug 3305](bugs/bug-3305-a-suspension-was-charged-in-silence.md) needs the same kind of event, with a second bound. A `sign` with `down` spans the suspension, and is taken out before the other rules too.
 
 - **Leases stand still.** Freeing the span is not enough. After an hour's sleep, a lease of 30 s would have lapsed, and the time from the resumption to the next renew would be free. So this note, unlike a reboot's, can raise a bill, by no more than the rest of one lease.
-- **The length is exact, and the place is not.** The kernel counts the time asleep, and the journal puts it at its last look, usually up to half a second early. That changes an amount only if a take or stop is dated in that time. If it can be over 1.5 s, only a run that proves to span all that time gets a note: guessing the place was [bug 5804](bugs/bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md).
+- **The length is exact, and the place is not.** The kernel counts the time asleep, and the journal puts it at its last look, usually up to half a second early. That changes an amount only if a take or stop is dated in that time. If it can be over 1.5 s, there is no note: guessing the place was [bug 5804](bugs/bug-5804-a-suspension-in-an-absence-freed-time-that-ran.md).
 - **A wrong guess.** A first version took any rise of that count for a suspension. A test's clock then gave one with no length, whose note was due for ever. A note now always settles its suspension, and a rise that does not fit between two looks is none. Looking for the same mistake in a reboot's note found bug 5720.

@@ -8,8 +8,8 @@
 
 **Cause.** The lease had lapsed in the suspension, which was therefore free already. The note then freed as much again at the absence's end. The guess that a suspension's place changes no total holds only while no lease lapses.
 
-**Fix.** A suspension with no known place gets a note only for a sandbox that has no lease, or one of at least twice its length.
+**Fix.** At first the note was kept for long leases. After bug 5969 that second fix was undone whole.
 
-**Cost.** A longer one is charged for up to a lease, and marked, as in 0.6.0. That part of bug 3305 is open.
+**Cost.** Such a suspension is charged and marked, as in 0.6.0. That part of bug 3305 is open.
 
 **Test.** `TestBug5961…`.

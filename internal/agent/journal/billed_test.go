@@ -355,41 +355,24 @@ func TestBug5804ASuspensionThatNoJournalSawFreesNoTimeThatRan(t *testing.T) {
 	}
 }
 
-// The journal is closed for 20 s of waking time, and for an hour's suspension in the middle of those.
-func TestBug3305ASuspensionThatNoJournalSawIsFreeForARunThatSpansIt(t *testing.T) {
+// The machine sleeps early in the journal's absence, and the sandbox is resized after that.
+func TestBug5969ASuspensionWithNoKnownPlaceGetsNoNote(t *testing.T) {
 	r := newLevelled(t, cell.HighestLevel)
-	for _, name := range []string{"renews", "stops", "backfills", "pauses", "stops late"} {
-		r.save(plainEvent(event.Claim, name, 3*time.Hour))
-	}
-	began := r.now.Wall
+	r.save(plainEvent(event.Claim, "s", time.Hour))
 	r.NoteAlive(r.now)
 	r.must(r.Close())
-	r.elapse(5 * time.Second)
-	pause, lateStop := r.withUptime(plainEvent(event.Hibernate, "pauses", 0)), r.withUptime(plainEvent(event.Reap, "stops late", 0))
-	r.elapse(time.Hour + 10*time.Second)
-	r.now.Suspended = time.Hour
-	wake := r.withUptime(plainEvent(event.Wake, "pauses", 30*time.Second))
-	r.elapse(5 * time.Second)
+	r.elapse(15 * time.Second)
+	r.now.Suspended = 15 * time.Second
+	resize := r.withUptime(plainEvent(event.Renew, "s", 0))
+	resize.Values = []event.Value{{Name: event.VCPUMilli, Amount: 16}}
+	r.elapse(20 * time.Second)
 	r.reopen()
 	r.passAwake(0)
-	r.saveAwake(pause, wake)
-	for renew := plainEvent(event.Renew, "backfills", 0); began < r.now.Wall; began = began.Add(10 * time.Second) {
-		renew.Time = began
-		r.backfill(renew)
-	}
-	r.passAwake(2 * time.Second)
-	r.saveAwake(plainEvent(event.Renew, "renews", 0), plainEvent(event.Reap, "stops", 0), plainEvent(event.Renew, "backfills", 0), plainEvent(event.Renew, "pauses", 0))
-	r.saveAwake(plainEvent(event.Renew, "stops late", 0))
-	for _, want := range []int{4, 0} {
-		notes := r.SuspensionNotes(r.now)
-		if r.backfill(notes...); len(notes) != want {
-			t.Fatalf("the notes are %+v", notes)
-		}
-	}
-	r.passAwake(3 * time.Second)
-	r.saveAwake(plainEvent(event.Reap, "renews", 0), plainEvent(event.Reap, "backfills", 0), plainEvent(event.Reap, "pauses", 0), lateStop)
-	for name, seconds := range map[string]int{"renews": 25, "stops": 22, "backfills": 25, "pauses": 15, "stops late": 5} {
-		r.wantBill(name, time.Duration(seconds)*time.Second, true)
+	r.saveAwake(resize)
+	r.passAwake(time.Second)
+	r.saveAwake(plainEvent(event.Reap, "s", 0))
+	if notes := r.SuspensionNotes(r.now); len(notes) > 0 {
+		t.Errorf("the notes are %+v", notes)
 	}
 }
 
@@ -422,7 +405,7 @@ func TestBug5961ASuspensionInWhichALeaseLapsedIsNotTakenOffTwice(t *testing.T) {
 	}
 }
 
-func TestBug3305ALongSuspensionThatNoJournalSawIsFree(t *testing.T) {
+func TestBug3305ASuspensionThatNoJournalSawIsFree(t *testing.T) {
 	var wrong error
 	if charged, ran := sleepEarlyInAnAbsence(t); charged != ran {
 		wrong = fmt.Errorf("%v are charged as %v", ran, charged)

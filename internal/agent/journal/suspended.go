@@ -1,19 +1,14 @@
 package journal
 
 import (
-	"cmp"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // After a suspension, the journal saves a note with its bounds for each untracked sandbox that slept. The notes must go before
 // those sandboxes' next events, since the list then no longer shows that they slept. An event that finds no note is marked.
-// If the journal was closed meanwhile, a note must wait for the event that shows its sandbox to have run through all that time.
 
 // HasSlept reports, quickly, whether the machine has been suspended since SuspensionNotes last found nothing to say.
 func (j *Journal) HasSlept(now clock.Now) bool {
@@ -36,10 +31,10 @@ func (j *Journal) SuspensionNotes(now clock.Now) (notes Slice) {
 // firstSuspensionNotes goes through the suspensions that ended after a time, in order.
 func (j *Journal) firstSuspensionNotes(oldest event.Time) (notes Slice) {
 	for _, s := range j.clocks.Suspensions() {
-		if s.Up <= oldest || j.mayHaveOutlived(cmp.Or(s.Since, s.Down)) { // a copy's original may have run meanwhile
+		if s.Up <= oldest || j.mayHaveOutlived(s.Down) { // a copy's original may have run meanwhile
 			continue
 		}
-		for _, name := range j.sleepersOf(s) {
+		for _, name := range j.sandboxes.Sleepers(s.Down, s.Up, notesPerAppend) {
 			notes = append(notes, event.Event{
 				Type: event.Note, Note: event.Sign, Tracked: true, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.Up, Down: s.Down,
 			})
@@ -49,11 +44,4 @@ func (j *Journal) firstSuspensionNotes(oldest event.Time) (notes Slice) {
 		}
 	}
 	return notes
-}
-
-func (j *Journal) sleepersOf(s stamp.Suspension) []running.Name {
-	if s.Since != event.Unset {
-		return j.sandboxes.Spanners(s.Since, s.Up, s.Up.Sub(s.Down), notesPerAppend)
-	}
-	return j.sandboxes.Sleepers(s.Down, s.Up, notesPerAppend)
 }

@@ -42,11 +42,20 @@ func (c *Core) noteNews(p *Pending) {
 
 // releaseSigns signs the breaks of every run that has not been ended. An ended one gets no renews after its last change either.
 func (c *Core) releaseSigns() {
-	for _, held := range c.heldSigns.changes {
-		if run, next := runOf(inOrder(held.sandbox.changes), held.tag); c.wasEnded(held.sandbox, run, next) {
-			c.heldSigns.ended[run[len(run)-1].tag] = true
-		} else {
-			c.signBreaks(held.sandbox, c.breaksSeen-held.breaksBefore)
+	endedFrom := map[*sandbox]int{} // how many breaks came before the next ended run, in which a later sign would fall
+	for _, held := range slices.Backward(c.heldSigns.changes) {
+		s, n := held.sandbox, c.breaksSeen-held.breaksBefore
+		run, next := runOf(inOrder(s.changes), held.tag)
+		switch until, limited := endedFrom[s]; {
+		case c.wasEnded(s, run, next):
+			c.heldSigns.ended[run[len(run)-1].tag], endedFrom[s] = true, held.breaksBefore
+		case limited:
+			breaks := c.lastBreaks(n)
+			for _, b := range breaks[:max(len(breaks)-(c.breaksSeen-until), 0)] {
+				c.sign(s, b)
+			}
+		default:
+			c.signBreaks(s, n)
 		}
 	}
 }
@@ -62,7 +71,7 @@ func (c *Core) wasEnded(s *sandbox, run []*known, next *known) bool {
 	if next == nil {
 		return c.isUnvouched(s)
 	}
-	return next.kind == event.Claim || s.clearedUp != nil && s.clearedUp.Time == next.at
+	return next.kind == event.Claim || next.kind == event.Wake || s.clearedUp != nil && s.clearedUp.Time == next.at
 }
 
 // runOf returns the take and the resizes that a change of a life is among, and the take or stop that follows them, or nil.

@@ -64,7 +64,7 @@ func (s *List) MayHaveRunOn(placed *event.Event) bool {
 
 // SpansSuspension reports whether an untracked event is its running sandbox's first after a suspension that began at a time,
 // with no note of it. The suspension is then charged. A Down would also cut all that the sandbox has run since.
-// It also takes the last suspension whose place is not known, or Unset. No note of that one precedes such an event, whatever later ones have.
+// It also takes the last suspension whose place is not known, or Unset. That one has no note, whatever later ones have.
 func (s *List) SpansSuspension(placed *event.Event, began, unplaced event.Time) bool {
 	if began == event.Unset || placed.Tracked || !placed.Type.IsLifecycle() {
 		return false

@@ -1,10 +1,6 @@
 package running
 
-import (
-	"time"
-
-	"github.com/larchpoint/plimsoll/event"
-)
+import "github.com/larchpoint/plimsoll/event"
 
 // An untracked event names no boot, so the biller charges a suspension until it is told of that.
 
@@ -14,26 +10,6 @@ func (t *Table) Sleepers(down, up event.Time, most int) (found []Name) {
 	for i := 0; i < len(t.entries) && len(found) < most; i++ {
 		e := &t.entries[i]
 		if e.Time < up && e.slept <= down && e.Ended == event.Unset && !e.tracked && !e.unclaimed && e.mayBeCoveredAt(down) {
-			found = append(found, e.name())
-		}
-	}
-	return found
-}
-
-// Spanners is Sleepers for a suspension of some length that can have been anywhere from down up to seen. Its place changes no total of
-// a run that began before that time and has had an event after it, unless a lease may have lapsed in it and so freed that time already.
-// Any other run may have ended before the suspension, or begun after it.
-func (t *Table) Spanners(down, seen event.Time, length time.Duration, most int) (found []Name) {
-	for i := 0; i < len(t.entries) && len(found) < most; i++ {
-		e := &t.entries[i]
-		began, lasted := e.began, e.turned
-		if e.live && !e.twice {
-			began, lasted = e.turned, e.Time
-		}
-		if e.zeroLease || e.LeaseMS > 0 && length.Milliseconds() > e.LeaseMS/2 {
-			continue
-		}
-		if began != event.Unset && began <= down && lasted >= seen && e.slept <= down && e.Ended == event.Unset && !e.tracked && !e.unclaimed {
 			found = append(found, e.name())
 		}
 	}

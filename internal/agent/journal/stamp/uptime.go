@@ -209,12 +209,7 @@ func (s *Clocks) LastSuspension() (last, unplaced event.Time) {
 }
 
 // Suspension is a time for which the machine slept. Its length is exact, and it is taken to begin at the last look before it.
-type Suspension struct {
-	Down, Up event.Time
-	// Since is that look, if the next came so late that the suspension can have been anywhere between the two. It is then
-	// taken to end at the next look instead, where it frees nothing of a run that proves to have stopped before it.
-	Since event.Time
-}
+type Suspension struct{ Down, Up event.Time }
 
 // mostUnseen is the most waking time between the looks around a suspension whose place is known. An open journal looks twice a second.
 const mostUnseen = 1500 * time.Millisecond
@@ -226,14 +221,10 @@ func (s *Clocks) Suspensions() (all []Suspension) {
 		unseen, down := after.Seen-before.To, s.downOf(i-1)
 		slept := after.Suspended - before.Suspended
 		// A stretch that was worked out anew lacks the earlier suspensions, which then seem not to fit between the two looks.
-		if slept <= boots.LeastSuspension || slept > unseen+boots.LeastSuspension || down == event.Unset {
-			continue
+		fits := slept <= unseen+boots.LeastSuspension && unseen-slept <= mostUnseen
+		if slept > boots.LeastSuspension && fits && down != event.Unset {
+			all = append(all, Suspension{down, down.Add(min(slept, unseen))})
 		}
-		found := Suspension{Down: down, Up: down.Add(min(slept, unseen))}
-		if unseen-slept > mostUnseen {
-			found = Suspension{Down: down.Add(unseen - slept), Up: down.Add(unseen), Since: down}
-		}
-		all = append(all, found)
 	}
 	slices.Reverse(all)
 	return all
