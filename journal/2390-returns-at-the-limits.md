@@ -29,3 +29,28 @@ The same return at the cutoff, with 500,000 tenants, three dimensions, two sizes
 - The return's first window had no quota, took 47 million late events, and closed 9 s late. That of the takeover closed 15 s late.
 - **The return would have taken half an hour:** each window proved two more minutes of the six hours. The quota keeps a close to a few seconds, and adjustments are staged only at the close, so the link was idle for seven tenths of the time. Staging them as they arise would gain about three times. Waiting was not run, and has as many lines to write.
 - Both billers stayed under 3 GiB.
+
+## A hundred thousand hosts
+
+`big-fleet` ran at `b3804d66` with seed 71006, on 142 machines with 624 cores. The fixed job of 2190 was not repeated; hashing 1.5 GB took the billers' machines 3.7 and 3.1 s. **I ended the run three minutes after its load, since its return would have outlasted the simulator's patience. So it has no verdict.**
+
+- Under load, windows closed 4 to 21 s late, and half of them within 7 s. Both billers were over their 8 GiB.
+- **The return is over twice as slow as before the quota.** A window of 30 s took 2 to 9 million late events, where it had taken 11. After 9 minutes two fifths of the backlog were left; the whole had taken 295 s. Every close takes over 3 s here for other reasons, so [the quota](2221-a-quota-of-late-events.md) is always at its least.
+- **The takeover closed its window 37 s late.** The window waited for the standby to save its state. That took 31 s beside the next window's billing and across a link of about 100 MB/s, where a leader's save took 9 to 12 s. Why it was so slow is not traced: it may have queued behind the history that the standby had gathered. The earlier run's takeover came after its return, and took 3.8 s.
+- After the load, ten million sandboxes lapsed and the return slowed further: [bug 6160](bugs/bug-6160-a-large-archive-slows-a-return.md).
+
+## Ten million sandboxes
+
+**The question.** Do repeated definitions cost `big-bill` its goal, and how late is its close if the biller freezes? Neither has been run at that size.
+
+It ran at `54bcfce3` with seed 71007, on 21 machines with 136 cores, and with a freeze of the biller added at 329.7 s. Hashing 1.5 GB took the billers' machines 3.3 and 4.0 s. Every promise was kept.
+
+| | This run | That of 2190 |
+| --- | --- | --- |
+| A steady close: the median; the slowest | 1.3; 1.8 s | 1.3; 1.8 s |
+| With the biller killed; frozen | 2.5; 2.4 s | 2.2 s; not run |
+| CPU-s for a million events: replicas; the biller | 1.2; 1.5 | 0.9; 1.2 |
+| Landing, p99 | 0.42 s | 0.3 s |
+| The biller's memory | 8.4 GiB | 8.4 GiB |
+
+The close is unchanged. The machines differ, so these two runs cannot say how much of the added CPU is the code's.
