@@ -23,9 +23,9 @@ type Hints struct {
 	Rounded bool
 	// Follows says that a change happened after its sandbox's last saved change. If it is dated up to so long before that one, it takes that one's time.
 	Follows time.Duration
-	// AfterTake says that a stop follows a take, with no resize between. If the journal's last take found an earlier run open,
-	// a stop from between the two takes ends that run instead, and keeps its time.
-	AfterTake bool
+	// MayEndEarlierRun says that a stop is not known to lie between its run's take and a resize. If an earlier run was open at the
+	// journal's last take, a stop from between the two takes ends that run, and keeps its time.
+	MayEndEarlierRun bool
 	// Former has the ids under which release 0.5.0 may have saved the event. It is a duplicate if one of them is known.
 	Former []FormerID
 	// MustRepeat refuses the event unless it is a duplicate.

@@ -159,6 +159,36 @@ func TestBug5962ALateEndIsNotMovedBehindTheNextStart(t *testing.T) {
 	}
 }
 
+func TestBug5972ALateEndIsNotMovedBehindAResizeOrForWantOfItsStart(t *testing.T) {
+	for _, startIsLate := range []bool{false, true} {
+		s := newScene(t)
+		first := s.named(Start, 1)
+		if !startIsLate {
+			s.confirm(first)
+		}
+		s.pass(2 * time.Second)
+		end := s.named(End, 0)
+		s.advance(300 * time.Millisecond)
+		second := s.confirm(s.named(Start, 1))
+		history := []Change{first, end}
+		if s.advance(200 * time.Millisecond); !startIsLate {
+			history = []Change{second, s.confirm(s.named(Resize, 1))}
+		}
+		s.idle(2 * time.Second)
+		if startIsLate { // the first part of a history
+			s.tracker = tracker.NewCore(tracker.Config{Lease: sceneLease}.Connect(s.machine), s.read())
+			s.tracker.Replay(history)
+			s.send(s.random)
+			history = append(history, second)
+		}
+		testkit.Check(t, s.restart(tracker.Config{}, true, history...))
+		s.confirm(end)
+		s.pass(10 * time.Second)
+		ran := between(first, end) + between(second, s.confirm(s.named(End, 0)))
+		s.wantBill(usage{ran, ran, 0})
+	}
+}
+
 func TestBug5021AStopFromBeforeARecordedResizeKeepsItsTime(t *testing.T) {
 	for _, lag := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
 		for _, step := range []Step{End, Hibernate} {

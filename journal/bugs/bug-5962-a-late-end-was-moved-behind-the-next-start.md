@@ -8,10 +8,10 @@
 
 **Cause.** That tracker knew one start, and took the end for one that a second clock had dated just before it.
 
-**Fix.** The journal's table knows that the second start found an earlier run open. A stop from between the two starts then keeps its time, as it does in a tracker that knows both.
+**Fix.** The journal's table knows that the second start found an earlier run open. A stop from between the two starts then keeps its time, as it does in a tracker that knows both. A first fix missed a resize within that second, and a first start in the same append as the end, which were reported as 5972.
 
 **Cost.** None.
 
 **What is left.** As in 0.6.0, a tracker that knows only the second start stops renewing that run. Its stop still charges it whole.
 
-**Test.** `TestBug5962…`.
+**Tests.** `TestBug5962…` and `TestBug5972…`.

@@ -211,8 +211,7 @@ func (c *Core) eventOf(p *Pending) event.Event {
 	}
 	if p.sandbox != nil {
 		own, e.Hints.Follows = p.sandbox.sureTerms(p.known()), c.follows(p)
-		previous := p.sandbox.before(tagOf(p.id))
-		e.Hints.AfterTake = p.step.Stops() && previous != nil && previous.kind.IsTake()
+		e.Hints.MayEndEarlierRun = p.step.Stops() && !p.sandbox.onlyResizedAfter(p.event.Time, tagOf(p.id))
 	}
 	if p.step.Sizes() {
 		own.fill(&e, c.cfg.Lease)

@@ -25,7 +25,7 @@ func (pl *Placer) follow(given, placed *event.Event, result *placement, a *Appen
 	name, t := running.NameOf(given), retime.Billed(placed)
 	last := a.changed[name]
 	// The list's last change may be a later one, which the append gives again.
-	if result.seq > a.repeats[name] && pl.list.SpellOf(name) == a.Spell && !pl.endsEarlierRun(given, t) {
+	if result.seq > a.repeats[name] && pl.list.SpellOf(name) == a.Spell && !pl.endsEarlierRun(given, t, last) {
 		last = max(last, pl.list.LastChange(name))
 	}
 	if last > t && last.Sub(t) <= given.Hints.Follows {
@@ -40,8 +40,9 @@ func (pl *Placer) follow(given, placed *event.Event, result *placement, a *Appen
 	a.changed[name] = max(a.changed[name], t)
 }
 
-// endsEarlierRun applies event.Hints.AfterTake to a change of some time.
-func (pl *Placer) endsEarlierRun(given *event.Event, t event.Time) bool {
+// endsEarlierRun applies event.Hints.MayEndEarlierRun to a change of some time. The list has yet to see the append's own changes,
+// so it also takes the time of the last of those, or Unset.
+func (pl *Placer) endsEarlierRun(given *event.Event, t, inAppend event.Time) bool {
 	last := pl.list.LastTurn(running.NameOf(given))
-	return given.Hints.AfterTake && last.Live && last.Twice && last.At < t
+	return given.Hints.MayEndEarlierRun && last.Live && (last.Twice && last.At < t || inAppend != event.Unset && inAppend < min(t, last.At))
 }
