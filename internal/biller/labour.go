@@ -61,10 +61,11 @@ func (w *writer) isClosing() (closing, onlyWrites bool) {
 }
 
 // working is a vigil.Working. A close counts for however long it takes, provided that it keeps coming nearer.
+// A rescue counts only while no close waits, or it would hide from a standby that the close is stuck.
 func (w *writer) working() (working, closing bool) {
 	l, patience := &w.labour, deferencesForWork*w.deference
 	billing := l.billing.ended.Load() || l.rereading.Load() == 0
 	billing = l.billing.report(patience) && billing
 	closing, onlyWrites := w.isClosing()
-	return l.writing.report(patience) && closing || billing && !onlyWrites || w.isRescuing(), closing
+	return l.writing.report(patience) && closing || billing && !onlyWrites || !closing && w.isRescuing(), closing
 }

@@ -10,6 +10,8 @@
 
 **Fix.** A tail goes 1 MiB at a time, and a stop waits a minute, as each request does, or 15 s while requests fail. A biller that does give up logs an error.
 
+That minute at first also kept a standby from a leader whose commits were stuck, since a rescue counted as work. `TestP7AFollowerOfCommitsMissesNoRowOfABillerThatNeverSawItsRival` failed for it. A rescue now counts only while no close waits.
+
 **Cost.** With a silent cell and a frozen database, a stop can take a minute.
 
 **Test.** `TestBug6200AStopWaitsForASaveThatShowsNoProgressForMostOfAMinute`.
