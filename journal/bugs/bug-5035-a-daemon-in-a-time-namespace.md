@@ -1,5 +1,7 @@
 # Bug 5035: a daemon in a time namespace was misdated
 
+**Open.**
+
 **Area.** trackers
 
 **Found by** a model-run test of 0.6.0 on real processes.
@@ -12,6 +14,6 @@
 
 **Cost.** A daemon that reads uptimes itself must subtract the offset.
 
-**Rejected, and what is left.** An agent that restarts in another namespace of the same boot still sees its uptime jump. [Bug 5543](bug-5543-an-upgrade-in-a-time-namespace-looked-like-a-reboot.md) followed from this fix.
+**Rejected, and what is left.** An agent that restarts in another namespace of the same boot still sees its uptime jump. On real processes, one that was 60 s further behind took that for a step of the clock: 6.1 s of a tracked run were charged for 7.5, and listed as `unwatched`, as in 0.6.0. One that was ahead, and untracked runs, were exact. A fix must store the offset with the uptimes, and was not tried. `TestBug5035ARestart…` is expected to fail. [Bug 5543](bug-5543-an-upgrade-in-a-time-namespace-looked-like-a-reboot.md) followed from this fix.
 
 **Tests.** `TestBug5035…` in `clock` and `journal`, and the tests of that number in both clients.

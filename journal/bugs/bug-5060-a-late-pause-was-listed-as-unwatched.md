@@ -1,5 +1,7 @@
 # Bug 5060: a late pause was listed as `unwatched`
 
+**Open.**
+
 **Area.** trackers
 
 **Found by** CI, and then a model-run test of 0.6.0 on real processes.
@@ -17,6 +19,6 @@
 - Landing the change at the present, with its note. On paper that is worse: a queue from an outage would lose its times, and a `missing` note would land before the stop that clears it.
 - One early note at the last overtaking renew, and one with the next take. The seeded fleet still listed time in 13 histories of 600, against about 25 with no fix, since a reboot or a doubt can also end a listing.
 
-**What is left.** The tracker must know when the overruled events are. With the notes a lease apart, 20 of 4,500 seeded histories still listed some time. Seventeen had a wrong clock or a restored image. In the others, the listed renew was saved after the stop, or was one that the journal's list does not count. The amounts are right in all of them.
+**What is left.** The tracker must know when the overruled events are. With the notes a lease apart, 20 of 4,500 seeded histories still listed some time. Seventeen had a wrong clock or a restored image. In the others, the listed renew was saved after the stop, or was one that the journal's list does not count. The amounts are right in all of them. `TestBug5060NoWindowListsARenewThatALateStopOverrules` has three, and is expected to fail.
 
 **Tests.** `TestBug5060NoWindowListsARenewThatALatePauseOverrules` ends a window at every event. `checkSplits` asks the same of each seeded history that has sound clocks and no image.

@@ -430,6 +430,26 @@ func TestBug5966ALaterSuspensionsNoteHidesNoneFromTheJournalsAbsence(t *testing.
 	}
 }
 
+// The agent is down for a second, and returns in a time namespace whose boot-time clock is a minute behind.
+func TestBug5035ARestartInAnotherTimeNamespaceIsNoBreak(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.pass(time.Hour)
+	start, end := plainEvent(event.Claim, "s", time.Minute), plainEvent(event.Reap, "s", 0)
+	start.Tracked, end.Tracked = true, true
+	r.save(start)
+	r.must(r.Close())
+	r.elapse(time.Second)
+	r.now.Boot, r.options.UptimeLead = r.now.Boot-time.Minute, -time.Minute
+	r.reopen()
+	r.pass(time.Second)
+	r.save(end)
+	var wrong error
+	if charged, listed := r.billOf("s"); charged != 2*time.Second || listed {
+		wrong = fmt.Errorf("2 s are charged as %v; listed: %v", charged, listed)
+	}
+	testkit.KnownBug(t, 5035, wrong)
+}
+
 // backfill saves events whose times are by the journal's clock.
 func (r *rig) backfill(events ...event.Event) {
 	_, err := r.AppendCall(&Call{ByJournal: true, SaveUngranted: true}, Slice(events), make([]dedupe.Saved, len(events)), r.now)

@@ -36,6 +36,7 @@ type bug struct {
 	losesMeterIDs    bool // on the way to the tracker
 	ignoresNames     bool // a tracker takes every listed sandbox for its own
 	rare             bool // is no fault: the history meets a limit that the fleet does not foresee
+	allSplits        bool // is no fault either: checkSplits excuses no history
 	onlyReboots      bool // the tracker takes a suspension for a reboot, and so does not renew at its end
 }
 
@@ -179,7 +180,7 @@ func (f *fleet) checkListed(l *life, db *memdb.DB, spans []naive.Span) error {
 
 // checkSplits wants no window to list time for want of the heard notes that were saved with a change which that window has.
 func (f *fleet) checkSplits(l *life, events []naive.Event, window time.Duration) error {
-	if f.wrongClocks || f.images { // the tracker may not know when the events are that a note overrules
+	if (f.wrongClocks || f.images) && !f.bug.allSplits { // the tracker may not know when the events are that a note overrules
 		return nil
 	}
 	ends := map[event.Time]bool{}
@@ -350,6 +351,30 @@ func TestBug2224AllTimeThatIsBilledWronglyIsListed(t *testing.T) {
 			t.Errorf("no time is %s", why)
 		}
 	}
+}
+
+// Each of these histories has a wrong clock or a restored image.
+func TestBug5060NoWindowListsARenewThatALateStopOverrules(t *testing.T) {
+	for _, seed := range []uint64{1007, 1255, 1465} {
+		_, err := try(seed, bug{}, map[limit]time.Duration{})
+		testkit.Check(t, err)
+		_, err = try(seed, bug{allSplits: true}, map[limit]time.Duration{})
+		testkit.KnownBug(t, 5060, firstLine(err))
+	}
+}
+
+func TestBug6108AnEndAfterASlowBootKeepsItsTime(t *testing.T) {
+	_, err := try(1499, bug{}, map[limit]time.Duration{})
+	testkit.KnownBug(t, 6108, firstLine(err))
+}
+
+// firstLine leaves out a failure's story.
+func firstLine(err error) error {
+	if err == nil {
+		return nil
+	}
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return errors.New(line)
 }
 
 func TestBug791AResizeWithoutItsStartProlongsADeadRun(t *testing.T) {
