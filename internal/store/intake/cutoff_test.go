@@ -413,6 +413,22 @@ func TestBug6034RetentionKeepsAWindowThatWasCutAfterTheBillersPosition(t *testin
 	}
 }
 
+// A late stop can be dated a little before its host left.
+func TestBug5982RetentionKeepsTheSecondsBeforeAHostWasPassed(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	r.keepUp(20*time.Second, hosts...)
+	earlier := r.index
+	r.keepUp(5*time.Second, hosts...)
+	r.keepBilling(30*time.Second, hosts[0])
+	position := Registration{Name: "tally", Owner: "db", Cursor: cell.Cursor{Index: r.index}, ClosedThrough: r.follower.applied.Cutoff().Window(r.id.Window)}
+	r.check(r.ask(func(done func(error), now clock.Now) {
+		r.leader.Register(position, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
+	}))
+	if keep := r.follower.applied.Keep(0); keep > earlier {
+		t.Fatalf("entry %d landed 5 s before the host left, and retention keeps those from %d", earlier, keep)
+	}
+}
+
 func TestAFullStoreThatOnlyACloseCanFreePassesTheHostsThatWaitForRoom(t *testing.T) {
 	r, hosts := newCutoffRig(t, 1)
 	r.leader.cfg.Retain = time.Second

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -31,7 +32,7 @@ func (l *Ledger) AwaitsCut(retain, window time.Duration) bool {
 	}
 	afterCut := func(r *wire.ReaderPosition) uint64 {
 		if l.NeededAtCutoff(r) < r.Index {
-			return math.MaxUint64
+			return cmp.Or(l.marks[len(l.marks)-1].OpenFrom, math.MaxUint64)
 		}
 		return l.before(l.watermark.Window(window))
 	}

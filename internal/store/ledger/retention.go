@@ -140,7 +140,7 @@ func (l *Ledger) mark(index uint64, window time.Duration) {
 	}
 	m := &wire.LedgerMark{Index: index, Time: now, Unsealed: unsealed, DueIn: dueIn}
 	if unsealed != 0 {
-		m.OpenFrom = l.openFrom(index)
+		m.OpenFrom = min(l.openFrom(index), l.beforePassing(unsealed))
 	}
 	all := append(l.marks, m)
 	kept := all[:1]
@@ -152,6 +152,22 @@ func (l *Ledger) mark(index uint64, window time.Duration) {
 		}
 	}
 	l.marks = kept
+}
+
+// beforePassing returns an entry from some seconds before a pass began, until the watermark leaves that window. A late stop may be dated there.
+// A pass that begins with an older watermark is in a return, which such an entry would pin.
+func (l *Ledger) beforePassing(unsealed int64) uint64 {
+	const passedWithin = 10 * time.Second
+	if len(l.marks) == 0 {
+		return math.MaxUint64
+	}
+	switch last := l.marks[len(l.marks)-1]; {
+	case last.Unsealed == 0 && l.clock.Sub(l.watermark) < passedWithin, last.Unsealed == unsealed && last.OpenFrom == 0:
+		return l.before(event.Time(unsealed))
+	case last.Unsealed == unsealed:
+		return last.OpenFrom
+	}
+	return math.MaxUint64
 }
 
 // covering returns m, or a copy of it that also keeps what the next mark did.

@@ -439,7 +439,7 @@ var bugs = []bug{
 	{"cutoff: the bills move the events of incomplete windows", "agent/shipper/recovery.go", "r.closed = r.closed.Within(complete.With(r.billed))", "_ = complete"},
 	{"cutoff: a passed host takes the bills for proof of a copy", "agent/shipper/outrun.go", "passed.Promised < f.completeBefore", "passed.Promised < f.billedBefore"},
 	{"cutoff: a biller's open window counts as billed", "store/ledger/retention.go", "m.DueIn >= r.ClosedThrough", "m.DueIn > r.ClosedThrough"},
-	{"cutoff: a mark keeps no unsealed window", "store/ledger/retention.go", "m.OpenFrom = l.openFrom(index)", "m.OpenFrom = index"},
+	{"cutoff: a mark keeps no unsealed window", "store/ledger/retention.go", "min(l.openFrom(index), l.beforePassing(unsealed))", "index"},
 	{"cutoff: a catalog's stride passes a cut", "store/catalog/build.go", "crosses || e.Cuts != nil ||", "crosses ||"},
 
 	// Grants.
