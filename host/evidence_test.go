@@ -189,6 +189,22 @@ func TestBug5972ALateEndIsNotMovedBehindAResizeOrForWantOfItsStart(t *testing.T)
 	}
 }
 
+// A run has died unseen. The next one's end is dated just before its start, and reaches only the next tracker.
+func TestBug6220AnEndFromJustBeforeItsStartIsNotTakenForADeadRuns(t *testing.T) {
+	s := newScene(t)
+	s.confirm(s.named(Start, 1))
+	s.advance(time.Minute)
+	start := s.confirm(s.named(Start, 1))
+	end := earlier(s.named(End, 0), 20*time.Millisecond)
+	s.idle(2 * time.Second)
+	testkit.Check(t, s.restart(tracker.Config{}, false, start, end))
+	var wrong error
+	if got := billOf(s.events(start.Name)); got.running > sceneLease.Microseconds() {
+		wrong = fmt.Errorf("%d µs are charged", got.running)
+	}
+	testkit.KnownBug(t, 6220, wrong)
+}
+
 func TestBug5021AStopFromBeforeARecordedResizeKeepsItsTime(t *testing.T) {
 	for _, lag := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
 		for _, step := range []Step{End, Hibernate} {
