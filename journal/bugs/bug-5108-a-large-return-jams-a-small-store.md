@@ -10,7 +10,7 @@
 
 **Fix.** At the cutoff, 256 MiB is set aside beyond the allowance. The cell keeps the biller's windows from their first event. Once the horizon has stopped the cutoff, that waits for the returning hosts. A full store also gives the biller a second to move its position, before it passes anyone. [Journal 2410](../2410-room-for-a-return.md) has what else was tried.
 
-**Cost.** In an absence longer than `--retain`, bills stop up to 256 s sooner. In a store of under 340 MiB that is after `--retain`, or a second for each free 32 MiB. Appends with `--ack landed` then wait too.
+**Cost.** In an absence longer than `--retain`, bills stop up to 256 s sooner. In a store of under 340 MiB that is after `--retain`, or a second for each free 32 MiB. Appends with `--ack landed` then wait too. The script that first showed bug 5007 relies on bills going on in a store of 40 MiB with `--retain 1s`, and no longer gets to its question. With `--retain 20s` it passes, and still fails on 0.6.0. This stall ends when the host returns, and the jam needed a person.
 
 **What is left.** In a larger store, a host that saved more than the room set aside and 1 MiB a second still jams it. So does a host with grants that saved more than 1 MiB a second. That needs a way to drop sealed windows from the middle of the log, as bug 2078 does. If a host leaves again during its return, the close that frees the store may name healthy hosts.
 
