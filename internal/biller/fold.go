@@ -249,7 +249,7 @@ func (s *folding) handOver() (full bool) {
 		s.copier.wait() // the transcript must have the slice's events
 		end := sealed.End
 		for _, t := range s.tails {
-			t.seal(end, event.Time(s.keptThrough.Load()))
+			t.skipTo(end)
 		}
 		s.sealedThrough.Store(int64(end))
 		s.announceFirst(sealed)

@@ -31,10 +31,10 @@ func TestBug2262AStandbyTakesOverFromABillerThatFrozeInACommitToSQLite(t *testin
 	testkit.KnownBug(t, 2262, err)
 }
 
-func TestBug5012AKillLosesNothingOfASilentCellThoughItIsBusyAndSavingIsSlow(t *testing.T) {
+func TestBug5012AKillLosesNothingOfASilentCellThoughSavingIsSlow(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		x := newSilence(t, 2*cellPatience, busyTail)
+		x := newSilence(t, 2*cellPatience)
 		var wrong error
 		if billed := x.loseCell(x.kill()); billed != 3590*time.Second {
 			wrong = fmt.Errorf("the sandbox is billed %v", billed)

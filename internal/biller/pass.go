@@ -238,7 +238,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 			}
 			stop(folder.run(reading))
 		})
-		stages.Go(func() { p.keepTails(reading, w, intake.BookBytes) })
+		stages.Go(func() { p.keepTails(reading, w) })
 		stages.Go(func() { p.watchRoom(reading, w) })
 		stages.Go(func() { p.watchProof(reading) })
 		stages.Go(func() { p.watchStall(reading, intake) })

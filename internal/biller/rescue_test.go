@@ -17,9 +17,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// busyTail is a memory in which a silence's sealed events outgrow their tail.
-const busyTail = 8 << 20
-
 // silence is a biller whose second cell has been silent for as long as the manual asks. That cell's last sealed slices have a reap.
 type silence struct {
 	*testing.T
@@ -29,7 +26,7 @@ type silence struct {
 	steps  []event.Time
 }
 
-func newSilence(t *testing.T, save time.Duration, memory int64) *silence {
+func newSilence(t *testing.T, save time.Duration) *silence {
 	text := "b 0 claim; 1/a 0 claim lease=7200 size=1; 1/a 3590 reap" + strings.Repeat("; 1/a 3591 renew", 1000) + "; 1/a 3598 renew"
 	x := &silence{T: t, h: withLargeState(billingtest.Parse(text, time.Hour)), config: tempDB(t)}
 	x.h.End, x.steps = minute(60), []event.Time{minute(60).Add(-25 * time.Second), minute(60).Add(-3 * time.Second)}
@@ -39,7 +36,7 @@ func newSilence(t *testing.T, save time.Duration, memory int64) *silence {
 	}
 	slow, config, cells := stages{Handler: slog.DiscardHandler, save: save, over: new(atomic.Bool)}, x.config, cellsOf(x.h, 1)
 	slow.over.Store(true)
-	config.Log, config.Memory = slog.New(slow), memory
+	config.Log = slog.New(slow)
 	x.member = startOnCells(t, config, []*fakeCell{inSteps(cells[0], x.steps...), inSteps(cells[1], x.steps...)}, x.steps[0])
 	time.Sleep(time.Second)
 	slow.over.Store(false)
@@ -73,19 +70,15 @@ func (x *silence) loseCell(config Config) time.Duration {
 
 func TestBug5012ALostCellKeepsWhatWasReadOfItThoughSavingIsSlow(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		memory int64
-		then   func(*silence) Config
-	}{
-		"a quiet cell's biller is killed": {DefaultMemory, (*silence).kill},
-		"a busy cell's biller is stopped": {busyTail, func(x *silence) Config { x.stop(); return x.config }},
-		"a busy cell's biller runs on":    {busyTail, func(x *silence) Config { return x.config }},
-	} {
+	for name, stops := range map[string]bool{"its biller is stopped": true, "its biller runs on": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				x := newSilence(t, 14*time.Second, c.memory)
-				config := c.then(x)
+				x := newSilence(t, 14*time.Second)
+				config := x.config
+				if stops {
+					x.stop()
+				}
 				if billed := x.loseCell(config); billed != 3590*time.Second {
 					t.Errorf("the sandbox is billed %v", billed)
 				}
@@ -119,7 +112,7 @@ func TestAStopWaitsForNoRescueThatStandsStill(t *testing.T) {
 func TestBug6200AStopWaitsForASaveThatShowsNoProgressForMostOfAMinute(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		x := newSilence(t, 50*time.Second, busyTail)
+		x := newSilence(t, 50*time.Second)
 		x.stop()
 		if billed := x.loseCell(x.config); billed != 3590*time.Second {
 			t.Errorf("the sandbox is billed %v", billed)
@@ -143,7 +136,7 @@ func (c revived) Status(ctx context.Context) (cell.Status, error) {
 func TestBug6201ACellThatAnswersWhileLostCellWaitsIsNotGivenUp(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		x := newSilence(t, 14*time.Second, busyTail)
+		x := newSilence(t, 14*time.Second)
 		cells, config := cellsOf(x.h, 1), x.config
 		config.LostCells = []string{second}
 		err := runFor(t, config, cells[0], revived{cells[1], time.Now().Add(cellPatience + 3*time.Second)})

@@ -18,17 +18,13 @@ import (
 // A checkpoint has only the slices that every cell has sealed. So a cell that is destroyed would take with it all that the
 // biller had read beyond those, which in a stall is a lot. The biller keeps those batches, and stores them once the cell
 // has been silent for a while. A pass that finds the cell lost begins by folding them.
-//
-// The sealed slices since the last checkpoint need a save, which for a large book takes long. So a tail also keeps their batches
-// while those are few. See rescue.go for what waits meanwhile.
+// See rescue.go for what waits meanwhile.
 
 const (
 	// tailPageBytes is the content at which a page of a tail ends.
 	tailPageBytes = 64 << 10
 	// tailFileBytes is where a scratch file ends, so that it can go once its pages have.
 	tailFileBytes = 16 << 20
-	// quickTailBytes is what a database stores in about half a second. A longer tail keeps nothing that is sealed.
-	quickTailBytes = 32 << 20
 )
 
 // tail is a cell's batches, from some point on, as far as they have been folded. It is safe for concurrent use.
@@ -42,9 +38,7 @@ type tail struct {
 	dropped     int        // so many earlier ones have gone
 	tables      tailTables
 	held, bytes int
-	ceiling     int        // for bytes, from when the disk was full until a slice takes some pages; or 0
-	sealed      event.Time // the end of the sealed slices
-	lacks       event.Time // the end of the pages that have gone
+	ceiling     int // for bytes, from when the disk was full until a slice takes some pages; or 0
 	reach       cell.Cursor
 	heardAt     time.Time
 	unstored    bool
@@ -110,9 +104,6 @@ func (t *tail) add(batches []billing.Batch) {
 		t.held, t.bytes = t.held+len(page.content)-had, t.bytes+len(page.content)-had
 	}
 	t.unstored, t.heardAt = true, time.Now()
-	if t.bytes > min(t.maxHeld, quickTailBytes) {
-		t.dropBefore(t.sealed)
-	}
 	for most := cmp.Or(t.ceiling, t.maxBytes); t.bytes > most || t.held > t.maxHeld; {
 		if t.bytes > most || t.spool() != nil { // a full disk costs only what the loss of a cell would
 			t.dropFirst()
@@ -145,7 +136,6 @@ func (t *tail) dropFirst() {
 		t.held, t.bytes = t.held-len(page.content), t.bytes-len(page.content)
 		page.release()
 	}
-	t.lacks = max(t.lacks, t.pages[0].latest+1)
 	t.pages[0], t.pages, t.dropped = tailPage{}, t.pages[1:], t.dropped+1
 }
 
@@ -153,25 +143,11 @@ func (t *tail) dropFirst() {
 func (t *tail) skipTo(from event.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.dropBefore(from)
-	t.tables.dropBefore(t.dropped)
-}
-
-func (t *tail) dropBefore(from event.Time) {
 	for len(t.pages) > 0 && t.pages[0].latest < from {
 		t.dropFirst()
 		t.ceiling = 0
 	}
-}
-
-// seal takes the end of the sealed slices, and that of the last checkpoint. The pages in between stay only if all of them can.
-func (t *tail) seal(sealed, kept event.Time) {
-	t.mu.Lock()
-	if t.sealed = sealed; t.lacks > kept || t.bytes > min(t.maxHeld, quickTailBytes) {
-		kept = sealed
-	}
-	t.mu.Unlock()
-	t.skipTo(kept)
+	t.tables.dropBefore(t.dropped)
 }
 
 // shortenTails is billing.Options.FreeScratch. A tail is only a precaution, so the longest gives up its oldest file.
@@ -254,58 +230,27 @@ func (t *tail) takeIfSilent() ([]tailPage, []tailTable, cell.Cursor) {
 }
 
 // keepTails stores the tails of silent cells, while the biller leads.
-func (p *pass) keepTails(ctx context.Context, w *writer, bookBytes func() int64) {
+func (p *pass) keepTails(ctx context.Context, w *writer) {
 	for sweptAt := time.Now(); clock.Sleep(ctx, pinInterval/4); {
 		if w.lastLead.Load() == nil {
 			continue
 		}
-		p.rescueSilent(ctx, w, bookBytes())
+		for slot, t := range p.tails {
+			if p.pin.Cells[slot].Dropped() || !t.hasFallenSilent() {
+				continue
+			}
+			stored := w.beginRescue(event.Time(p.sealedThrough.Load()))
+			p.wantsSave.Store(true) // the tail begins where the sealed slices end, and so may be empty
+			if pages, tables, reach := t.takeIfSilent(); len(pages) > 0 {
+				p.storeTail(ctx, w, slot, pages, tables, reach)
+			}
+			stored()
+		}
 		if time.Since(sweptAt) > time.Minute {
 			sweptAt = time.Now()
 			_ = p.ask(ctx, p.db.SweepTails) // the writer tells of a database that is damaged
 		}
 	}
-}
-
-// rescueSilent stores the tails of the cells that have just fallen silent. Each one's first step comes before any second.
-func (p *pass) rescueSilent(ctx context.Context, w *writer, bookBytes int64) {
-	var stores [2][]func() // by step
-	for slot, t := range p.tails {
-		if p.pin.Cells[slot].Dropped() || !t.hasFallenSilent() {
-			continue
-		}
-		sealed := event.Time(p.sealedThrough.Load())
-		defer w.beginRescue(sealed)()
-		p.wantsSave.Store(true) // the tail may begin where the sealed slices end, and so be empty
-		pages, tables, reach := t.takeIfSilent()
-		steps := stepsToStore(pages, sealed, bookBytes)
-		for i, some := range steps {
-			claimed := reach
-			claimed.Index -= uint64(len(steps) - 1 - i) // so that the next step replaces it
-			stores[i] = append(stores[i], func() { p.storeTail(ctx, w, slot, some, tables, claimed) })
-		}
-	}
-	for _, store := range slices.Concat(stores[:]...) {
-		store()
-	}
-}
-
-// stepsToStore returns the tails to store one after another. The unsealed pages go first and alone, since no save has them.
-// The whole tail follows only if it is shorter than a save of the book, which it shares the link with.
-func stepsToStore(pages []tailPage, sealed event.Time, bookBytes int64) (steps [][]tailPage) {
-	first, bytes := len(pages), 0
-	for i, page := range pages {
-		if bytes += len(page.content) + page.at.length; page.latest >= sealed {
-			first = min(first, i)
-		}
-	}
-	if first < len(pages) {
-		steps = append(steps, pages[first:])
-	}
-	if first > 0 && int64(bytes) <= bookBytes/2 {
-		steps = append(steps, pages)
-	}
-	return steps
 }
 
 func (p *pass) storeTail(ctx context.Context, w *writer, slot int, pages []tailPage, tables []tailTable, reach cell.Cursor) {

@@ -204,24 +204,3 @@ func TestBug5107ATailLeavesAFullScratchDiskToWhatBillingNeeds(t *testing.T) {
 		t.Errorf("a disk that is full gives %v", err)
 	}
 }
-
-func TestBug6202UnsealedPagesWaitForNoSealedOnes(t *testing.T) {
-	t.Parallel()
-	var pages []tailPage
-	for n := range 10 {
-		pages = append(pages, tailPage{content: make([]byte, 100), latest: minute(n)})
-	}
-	for _, c := range []struct {
-		sealed int
-		book   int64
-		want   []int
-	}{{8, 1000, []int{2}}, {8, 2000, []int{2, 10}}, {10, 1000, nil}, {10, 2000, []int{10}}, {0, 2000, []int{10}}} {
-		var got []int
-		for _, step := range stepsToStore(pages, minute(c.sealed), c.book) {
-			got = append(got, len(step))
-		}
-		if !slices.Equal(got, c.want) {
-			t.Errorf("%+v: the steps have %v pages", c, got)
-		}
-	}
-}

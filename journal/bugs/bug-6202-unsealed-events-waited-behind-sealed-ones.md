@@ -8,10 +8,10 @@
 
 **Cause.** That fix made a tail reach back to the last checkpoint, and it was still one transaction. The small state was saved at once, so the sealed pages only delayed the others.
 
-**Fix.** The unsealed pages are stored first and alone, as before. The whole tail then replaces them, but only if it is shorter than a save.
+**Fix.** The longer tail is undone.
 
-**Cost.** Those pages may be written twice.
+**What failed.** The unsealed pages were first stored alone, and the whole tail after them. That first step still took 1.0 to 1.8 s in six runs, against 0.4 to 1.3 s before the fix of 5012. It had a table of names of about 2 MB in all six, and the earlier build had a table in two. Probably only the sealed pages needed that table, and leaving it out of the first step would do. That was not tried.
 
-The script then passed in one run of two. Its unsealed events are 2.6 MB, and in most runs their generation's table adds 2.1 MB, which is a second of that link. The build from before the fix of 5012 stored the same table in one run of two, and then took as long. That margin is part of [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md).
+**Cost.** A quiet cell with a large state needs its save again, as [5012](bug-5012-a-cell-is-lost-near-a-windows-end.md) says.
 
-**Test.** `TestBug6202UnsealedPagesWaitForNoSealedOnes`.
+**Test.** None of its own, since the code is gone.
