@@ -649,6 +649,26 @@ func TestBug5970AnEarlierRunsSignsReviveNoEndedRun(t *testing.T) {
 	s.wantBill(want)
 }
 
+// A client marks this end if a step back of the clock has dated the late start before the dead run's.
+func TestBug6221AStaleMarkFreesNoRunWhoseStartTheTrackerHasSeen(t *testing.T) {
+	s := newScene(t)
+	dead := s.confirm(s.named(Start, 1))
+	s.idle(time.Minute)
+	start := s.named(Start, 1)
+	s.advance(100 * time.Millisecond)
+	testkit.Check(t, s.restart(tracker.Config{}, false, dead))
+	s.advance(10 * sceneLease)
+	end := s.named(End, 0)
+	end.Unnamed = true
+	s.record(start)
+	ran := between(start, s.confirm(end))
+	var wrong error
+	if got := billOf(s.events(start.Name)); got.running != ran {
+		wrong = fmt.Errorf("%d µs are charged as %d", ran, got.running)
+	}
+	testkit.KnownBug(t, 6221, wrong)
+}
+
 func TestBug5967AnEndFromBeforeASlowStartHadEndedOnlyClearsUp(t *testing.T) {
 	s := newScene(t)
 	start := s.confirm(s.named(Start, 1))
