@@ -14,4 +14,4 @@
 
 **What is left.** Damage to over 4 KiB can take both copies. And damage up to two minutes behind the readers still makes a recovery cut the log, so the damaged entry's own events must land again or be declared lost, though they were billed.
 
-**Test.** `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox`, `TestP1ADamagedSectorMakesNoIntactBlockUnreadable` and `TestDamageHidesOnlyTheRecordsThatItTouches`. `TestBug5440AWipedHostLosesOnlyTheEventsOfADamagedSector` has real processes. The simulation checks the rule at every entry.
+**Test.** `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox`, `TestP1ADamagedSectorMakesNoIntactBlockUnreadable` and `TestDamageHidesOnlyTheRecordsThatItTouches`. `TestBug5440AWipedHostLosesOnlyTheEventsOfADamagedSector` has real processes. The simulation checks the rule at every entry. `TestBug5440AnIntactEventOutlivesLongDamage` is expected to fail.

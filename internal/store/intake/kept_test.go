@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -156,4 +157,29 @@ func TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox(t *testing.T)
 	if !r.follower.applied.Landed("h")[run].Has(3) {
 		t.Error("the intact event is lost with its host")
 	}
+}
+
+// The damage takes a definition and its repeat.
+func TestBug5440AnIntactEventOutlivesLongDamage(t *testing.T) {
+	const damagedBlocks = 100
+	r, n := numberingRig(t)
+	goBack := r.damaged(func() {
+		n.sandbox = "damaged"
+		for range damagedBlocks {
+			n.land(n.next())
+			r.settle()
+		}
+	})
+	n.sandbox = "intact"
+	n.land(n.next())
+	r.settle()
+	run := r.follower.applied.Producer(n.id).Runs.Tip()
+	goBack(true)
+	r.check(r.declareLost(n.host))
+	r.run(5 * time.Second)
+	var wrong error
+	if !r.follower.applied.Landed("h")[run].Has(damagedBlocks + 2) {
+		wrong = errors.New("the intact event is lost with its host")
+	}
+	testkit.KnownBug(t, 5440, wrong)
 }
