@@ -977,7 +977,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3302](bug-3302-an-overfull-table-forgot-at-its-start.md) | agent | closed | an overfull table forgot running sandboxes at its start | `TestBug3302AnOverfullTableForgetsNoSandboxWhoseLeaseRanOutInARestart` |
 | [3303](bug-3303-the-table-had-no-bound.md) | agent | closed | some events took unbounded room in the table | `TestBug3303RenewsOfUnknownSandboxesDoNotFillTheTableForGood` |
 | [3304](bug-3304-the-python-example-was-marked.md) | trackers | closed | the Python example's changes were marked after an agent's restart | `TestExampleDaemons` |
-| [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | **open** | with no tracker, a suspension was charged |  |
+| [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | **open** | with no tracker, a suspension was charged | `TestBug3305ASuspensionThatNoJournalSawIsFree` |
 | [3320](bug-3320-a-replacement-lost-the-id-prefix.md) | biller | closed | a replacement database lost the id prefix | `TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2` |
 | [3321](bug-3321-a-recovered-cell-took-a-mistyped-database.md) | biller | closed | a recovered cell took a mistyped database | `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase` |
 | [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase` |
@@ -1104,7 +1104,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5032](bug-5032-an-end-as-of-now-charged-the-absence.md) | trackers | closed | an end as of now charged a daemon's absence |  |
 | [5033](bug-5033-a-quick-reboot-charged-the-outage.md) | agent | closed | a quick reboot charged the outage |  |
 | [5034](bug-5034-a-reboot-with-no-event-was-charged.md) | agent | closed | a reboot was charged if no event followed it |  |
-| [5035](bug-5035-a-daemon-in-a-time-namespace.md) | trackers | closed | a daemon in a time namespace was misdated |  |
+| [5035](bug-5035-a-daemon-in-a-time-namespace.md) | trackers | **open** | a daemon in a time namespace was misdated |  |
 | [5036](bug-5036-a-slow-clock-in-an-absence-is-unmarked.md) | agent | closed | a clock that was slow only in the agent's absence left no mark |  |
 | [5040](bug-5040-a-trial-beside-a-paid-plan.md) | delivery | closed | a trial beside a paid subscription dropped its corrections | `TestBug5040ATrialBesideAPaidSubscriptionMakesNothingFree` |
 | [5041](bug-5041-a-new-price-made-paid-time-free.md) | delivery | closed | a new price made another product's trial cover paid time | `TestBug5041ANewPriceMakesNoEarlierTimeFree` |
@@ -1116,7 +1116,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5051](bug-5051-reader-reports-a-false-database.md) | access | closed | a reader reports a false database to a new cell | `TestBug3322OnlyABillerOrAnOperatorSpeaksForADatabase` |
 | [5052](bug-5052-reader-drops-a-cell.md) | access | closed | a reader drops a cell, or moves the biller's position | `TestBug5052AReaderNeitherDropsACellNorTouchesADatabasesPosition` |
 | [5053](bug-5053-clients-ignored-the-certificates-cell.md) | access | closed | two clients accepted another cell's certificate | `test_bug_5053_a_certificate_of_another_cell_is_refused` |
-| [5060](bug-5060-a-late-pause-was-listed-as-unwatched.md) | trackers | closed | a late pause was listed as `unwatched` | `TestBug5060NoWindowListsARenewThatALatePauseOverrules` |
+| [5060](bug-5060-a-late-pause-was-listed-as-unwatched.md) | trackers | **open** | a late pause was listed as `unwatched` | `TestBug5060NoWindowListsARenewThatALateStopOverrules` |
 | [5062](bug-5062-an-old-image-hid-a-loss.md) | biller | closed | an old image hid a loss | `TestBug3015BillsSaysThatALostHostHasSinceBeenBilled` |
 | [5063](bug-5063-verify-hid-an-earlier-epochs-damage.md) | agent | closed | `journal verify` hid an earlier epoch's damage | `TestBug5063VerifyShowsTheDamageThatAnEarlierEpochStallsFor` |
 | [5064](bug-5064-followers-were-not-told-of-a-setback.md) | readers | closed | followers were not told of a setback | `TestBug5064AFollowerIsToldOfEachSetbackOnce` |
@@ -1172,7 +1172,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5422](bug-5422-a-close-looked-like-a-refusal.md) | trackers | closed | in Python, closing a tracker reported queued changes as refused |  |
 | [5423](bug-5423-queued-resizes-dropped-the-take.md) | trackers | closed | over 32 queued resizes dropped a take from a client's history | `TestBug5423NoChangeOfThePresentRunIsOutdated` |
 | [5424](bug-5424-a-long-queue-refused-saved-resizes.md) | trackers | closed | after a long queue, saved resizes were refused, and nothing new was saved for minutes |  |
-| [5440](bug-5440-a-damaged-definition-loses-intact-events.md) | store | closed | a damaged definition loses intact events | `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox` |
+| [5440](bug-5440-a-damaged-definition-loses-intact-events.md) | store | **open** | a damaged definition loses intact events | `TestBug5440AnIntactEventOutlivesTheDefinitionOfAnotherSandbox` |
 | [5441](bug-5441-a-restart-kept-a-clock-dispute.md) | store | closed | a restart kept a dispute between clocks for good | `TestBug5441ADisputeThatARestartRemembersEndsOnceTheClocksAgree` |
 | [5442](bug-5442-a-numbered-newcomer-stranded-kept-events.md) | store | closed | a numbered newcomer stranded the kept events | `TestBug5442KeptEventsAreComparedWithNumberedNewcomers` |
 | [5443](bug-5443-a-slow-boot-charged-the-outage.md) | agent | closed | after a boot with a slow clock, the outage was charged | `TestP1ToP8` |
@@ -1229,7 +1229,18 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [5942](bug-5942-an-old-backups-bills-hid-an-earlier-recovery.md) | store | closed | an old backup's bills hid an earlier recovery | `TestBug5942ADatabaseThatIsBehindAnEarlierRecoverysLostCutsIsRefused` |
 | [5960](bug-5960-a-late-resize-defeated-a-yes.md) | trackers | closed | after a late resize, a yes no longer overruled a wrong list |  |
 | [5961](bug-5961-a-suspension-was-taken-off-twice.md) | agent | closed | a suspension in the agent's absence was taken off twice |  |
+| [5962](bug-5962-a-late-end-was-moved-behind-the-next-start.md) | trackers | closed | a late end was moved behind the next start |  |
 | [5963](bug-5963-a-resumed-history-revived-an-ended-run.md) | trackers | closed | a client's own history revived a run that had been ended |  |
+| [5964](bug-5964-a-late-stop-unlisted-the-next-run.md) | agent | closed | a late stop took the next run off the list |  |
+| [5965](bug-5965-a-rounded-history-hid-a-repeat.md) | trackers | closed | a rounded history hid that a start was a repeat |  |
+| [5966](bug-5966-a-later-suspension-hid-an-earlier-one.md) | agent | closed | a later suspension's note hid an earlier one |  |
+| [5967](bug-5967-a-clearing-up-during-a-slow-start.md) | trackers | closed | an end from during a slow start charged the absence |  |
+| [5968](bug-5968-a-second-try-lost-a-resumption.md) | trackers | closed | a second try at a start lost the renew after a suspension |  |
+| [5969](bug-5969-a-misplaced-suspension-freed-the-new-size.md) | agent | closed | a misplaced suspension freed a sandbox's new size |  |
+| [5970](bug-5970-a-wake-or-an-earlier-run-revived-an-ended-one.md) | trackers | closed | a wake, or an earlier run, revived a run that had been ended |  |
+| [5980](bug-5980-the-agent-deleted-what-it-said-to-keep.md) | agent | closed | the agent deleted the events for which it said to keep the disk | `TestBug5980AJournalKeepsTheBilledEventsThatTheCellLacks` |
+| [5981](bug-5981-dump-hid-the-events-that-were-left-out.md) | agent | closed | `journal dump` did not print the events that an adoption left out | `TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled` |
+| [5982](bug-5982-retention-dropped-the-seconds-before-a-pass.md) | store | closed | retention dropped the seconds before a pass | `TestBug5982RetentionKeepsTheSecondsBeforeAHostWasPassed` |
 | [6000](bug-6000-an-unapplied-registration-lacks-its-lookback.md) | store | closed | a registration that was not yet applied did not keep its lookback | `TestBug6000ARegistrationThatIsNotYetAppliedPinsItsLookback` |
 | [6001](bug-6001-a-lookback-outlasted-its-generations.md) | store | closed | a lookback outlasted its generations, and filled a small archive | `TestBug6001ALookbackReachesOnlyToGenerationsThatCanGoOn` |
 | [6002](bug-6002-retention-forgot-a-cutoff-that-had-ended.md) | store | closed | retention forgot the closed windows of a biller that had left the cutoff | `TestBug6002RetentionKeepsThoseWindowsAfterTheBillerHasLeftTheCutoff` |
@@ -1237,6 +1248,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [6031](bug-6031-a-recoverys-bills-cut-an-entrys-lookback.md) | store | closed | a recovery's bills cut an entry's lookback | `TestCutoff` |
 | [6032](bug-6032-status-did-not-say-that-a-backlog-waits-for-the-biller.md) | store | closed | `status` did not say that a backlog waits for the biller | `TestBug6032ABacklogThatWaitsForABillerSaysSo` |
 | [6033](bug-6033-a-stuck-biller-need-never-let-go.md) | biller | closed | a stuck biller need never let go of a backlog | `TestBug6033ABillerThatIsStuckLetsGoWhateverStands` |
+| [6034](bug-6034-retention-missed-a-pass-after-the-billers-position.md) | store | closed | retention missed a pass that began after the biller's position | `TestBug6034RetentionKeepsAWindowThatWasCutAfterTheBillersPosition` |
 | [6060](bug-6060-a-return-crowds-out-its-departures.md) | biller | closed | a return's own sandboxes pushed out the departures that it needed | `TestBug6060AReturnsOwnSandboxesDoNotCrowdOutItsDepartures` |
 | [6061](bug-6061-each-turn-read-the-whole-archive.md) | biller | closed | each turn of a large slice read the whole archive | `TestBug6061ASliceOfManyTurnsReadsTheArchiveOnce` |
 | [6062](bug-6062-a-standby-began-again-at-the-first-checkpoint.md) | biller | closed | a standby threw its pass away at a new database's first checkpoint | `TestBug6062AStandbyKeepsItsPassAtANewDatabasesFirstCheckpoint` |
@@ -1250,3 +1262,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [6105](bug-6105-the-example-biller-printed-long-numbers.md) | examples | closed | the example biller printed integers that a reader may round |  |
 | [6106](bug-6106-a-repeated-take-had-no-early-notes.md) | trackers | closed | an assumed end was listed though a history had overruled it |  |
 | [6107](bug-6107-three-faults-of-the-leaving-scenario.md) | tests | closed | the black-box scenario `leaving` failed a product that was right |  |
+| [6108](bug-6108-an-end-after-a-slow-boot-was-placed-late.md) | trackers | **open** | an end after a slow boot is placed 0.4 s late |  |
+| [6130](bug-6130-a-long-pause-fills-a-pooler.md) | biller | **open** | a long pause of PgBouncer fills it with clients that have gone | `TestBug6130ALongPauseOfAPoolerGetsItFewClients` |
+| [6131](bug-6131-a-stall-spills-more-than-it-did.md) | biller | **open** | a stall fills the scratch disk sooner than in 0.6.0 |  |
+| [6160](bug-6160-a-large-archive-slows-a-return.md) | biller | **open** | a return slows once millions of sandboxes have ended during it | `TestBug6160ANewLateNameAsksNoArchiveHoweverManyHaveLeft` |
+| [6200](bug-6200-a-stop-abandoned-a-moving-tail.md) | biller | closed | a stop gave up a tail that was still being stored | `TestP7AFollowerOfCommitsMissesNoRowOfABillerThatNeverSawItsRival` |
+| [6201](bug-6201-lost-cell-gave-up-a-cell-that-was-back.md) | biller | closed | `--lost-cell` gave up a cell that had come back | `TestBug6201ACellThatAnswersWhileLostCellWaitsIsNotGivenUp` |
+| [6202](bug-6202-unsealed-events-waited-behind-sealed-ones.md) | biller | closed | a silent cell's unsealed events waited behind sealed ones |  |
+| [6220](bug-6220-a-misdated-end-is-given-to-a-dead-run.md) | trackers | **open** | an end from just before its start is given to a dead run |  |
+| [6221](bug-6221-a-stale-mark-frees-a-late-run.md) | trackers | **open** | a stale mark frees a run that was recorded late |  |
