@@ -23,4 +23,4 @@ A close can be slow for reasons that no quota helps, such as a save of ten milli
 
 **What is left.** The first full window of a return has no measure, and had no quota until [bug 6065](bugs/bug-6065-a-returns-first-window-had-no-quota.md). On real processes, a biller on one core with its database 40 ms away took 102 million late events and 7.5 million adjustments into such a window, which closed 5.3 s late. Backlogs then paused for that close, and the next window took 2.6 s. That return ended before the quota applied, so only the simulation has shown the quota itself.
 
-In `big-fleet`, before the quota, a return landed only 11 million events in each window of 30 s, with the biller's machine a third idle. Its live slices take over a second, which probably holds the helping at its least. Its closes take over 3 s, so the quota will pause that return for up to two fifths of each window, which was not measured. Helpings that last a tenth of a long window, and a quota that leaves out a close's fixed cost, were not tried.
+In `big-fleet`, before the quota, a return landed only 11 million events in each window of 30 s, with the biller's machine a third idle. Its live slices take over a second, which probably holds the helping at its least. Its closes take over 3 s, so the quota pauses that return for up to two fifths of each window, and [more than doubles its time](2390-returns-at-the-limits.md#a-hundred-thousand-hosts). Helpings that last a tenth of a long window, and a quota that leaves out a close's fixed cost, were not tried.

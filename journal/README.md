@@ -416,4 +416,4 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 
 ## Suspicions that were looked into
 
-[The biller's database](suspicions-billdb.md), [enrolling and grants](suspicions-copies.md), [recovery and the archive](suspicions-recovery.md), [replicas](suspicions-replicas.md), [the billing rules](suspicions-rules.md), [the list of sandboxes](suspicions-tracker.md), [seeds of the simulation](suspicions-simulation.md).
+[The biller's database](suspicions-billdb.md), [enrolling and grants](suspicions-copies.md), [recovery and the archive](suspicions-recovery.md), [replicas](suspicions-replicas.md), [the billing rules](suspicions-rules.md), [the list of sandboxes](suspicions-tracker.md), [seeds of the simulation](suspicions-simulation.md), [the limits](suspicions-at-the-limits.md).
